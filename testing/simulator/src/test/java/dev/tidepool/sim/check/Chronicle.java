@@ -14,6 +14,7 @@ import dev.tidepool.consensus.Boots;
 import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.SwapLives;
+import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Request;
 import dev.tidepool.lead.Item;
 import dev.tidepool.lead.Lead;
@@ -75,6 +76,16 @@ public final class Chronicle {
 
     public void watch(Replicas replicas) {
         members.put(replicas.node(), replicas);
+        // The index hears of a swap while the member still has its vote for it.
+        replicas.index().watch((cell, before, after) -> {
+            Vote vote = before == null
+                    ? null
+                    : replicas.pledge(cell, before.slot() + 1).vote();
+            if (vote != null) {
+                scrutineer.held(
+                        replicas.node(), new Accept(cell, before.slot() + 1, vote, null), replicas.standing(before));
+            }
+        });
         replicas.listen((before, after) -> {
             witness(after.state(), "node " + replicas.node());
             checkLastingLife(replicas, before.state(), after.state());

@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -49,7 +50,14 @@ final class Scrutineer implements Consumer<Wires.Packet> {
     /** By cell and slot. */
     private final Map<List<Long>, Set<OwnVote>> ownVotes = new HashMap<>();
 
-    private record Election(long cell, long slot, Ballot ballot) {}
+    /** Of the ballots that were sent in batches. */
+    private final Map<Election, Integer> drivers = new HashMap<>();
+
+    private record Election(long cell, long slot, Ballot ballot) {
+        static Election of(Accept accept) {
+            return new Election(accept.cell(), accept.slot(), accept.vote().ballot());
+        }
+    }
 
     private record OwnVote(Election election, int proposer, Worth worth) {}
 
@@ -81,15 +89,16 @@ final class Scrutineer implements Consumer<Wires.Packet> {
             note(accept);
         } else if (packet.asks(Bundles.METHOD)) {
             for (Accept accept : Bundles.acceptsIn(packet)) {
-                noteOwn(packet.from(), accept);
+                noteOwn(packet.from(), accept, worthOf(packet.from(), accept.cell()));
             }
             Bundles.answersIn(packet).forEach(answer -> count(packet.from(), answer.cell(), answer.state()));
-        } else if (packet.asks(StepBatch.METHOD)) {
+        } else if (packet.asksForSteps()) {
             List<Step> steps = stepsIn.apply(packet);
             stepsByExchange.put(packet.exchange(), steps);
             for (Step step : steps) {
                 if (step instanceof Step.AskVote ask) {
                     note(ask.accept());
+                    drivers.put(Election.of(ask.accept()), packet.from());
                 }
             }
         } else if (packet.asks(OldMethods.RELAY) && world.wires.credentialOf(packet.from()) == null) {
@@ -117,15 +126,21 @@ final class Scrutineer implements Consumer<Wires.Packet> {
         }
     }
 
-    private void noteOwn(int proposer, Accept accept) {
+    /** Repair's driver sends itself no batch, so its own vote shows only in its row. */
+    void held(int node, Accept accept, Standing standing) {
+        if (Objects.equals(drivers.get(Election.of(accept)), node)) {
+            noteOwn(node, accept, worthOf(standing));
+        }
+    }
+
+    private void noteOwn(int proposer, Accept accept, Worth worth) {
         note(accept);
-        var election = new Election(accept.cell(), accept.slot(), accept.vote().ballot());
         ownVotes.computeIfAbsent(List.of(accept.cell(), accept.slot()), first -> new LinkedHashSet<>())
-                .add(new OwnVote(election, proposer, worthOf(proposer, accept.cell())));
+                .add(new OwnVote(Election.of(accept), proposer, worth));
     }
 
     /**
-     * An anchor's own vote is in no message, and counts only once it is synced. So it is counted when somebody acts on its
+     * A proposer's own vote may be in no message, and counts only once it is synced. So it is counted when somebody acts on its
      * value. If that was too early, a power cut gives the slot a second value.
      */
     void countOwnVotes(long cell, long slot, Predicate<Batch> isActedOn) {
@@ -144,7 +159,10 @@ final class Scrutineer implements Consumer<Wires.Packet> {
     }
 
     private Worth worthOf(int voter, long cell) {
-        Standing standing = standings.of(voter, cell);
+        return worthOf(standings.of(voter, cell));
+    }
+
+    private static Worth worthOf(Standing standing) {
         return standing == Standing.UNWITNESSED
                 ? Worth.UNWITNESSED
                 : standing.isProven() ? Worth.PROVEN : Worth.SUSPECT;
@@ -163,8 +181,7 @@ final class Scrutineer implements Consumer<Wires.Packet> {
 
     private void note(Accept accept) {
         Batch value = accept.vote().value();
-        Batch earlier = proposed.put(
-                new Election(accept.cell(), accept.slot(), accept.vote().ballot()), value);
+        Batch earlier = proposed.put(Election.of(accept), value);
         Violation.unless(earlier == null || earlier.equals(value), "one ballot has two values: %s", accept);
     }
 

@@ -26,7 +26,8 @@ public final class Trace {
             Lead.QUESTION,
             Lead.TRY,
             Lead.PING,
-            StepBatch.METHOD);
+            StepBatch.METHOD,
+            StepBatch.FOR_REFILL);
     private static final int MAX_LINE_CHARS = 600;
 
     private final Scheduler clock;

@@ -57,9 +57,13 @@ public final class Wires {
             return isRequest && bytes[0] == method.code();
         }
 
-        /** Those of a batch of repair, and none for any other message. */
+        public boolean asksForSteps() {
+            return asks(StepBatch.METHOD) || asks(StepBatch.FOR_REFILL);
+        }
+
+        /** Those of a batch of repair or of a refill, and none for any other message. */
         public List<Step> steps() {
-            return asks(StepBatch.METHOD) ? StepBatch.read(requestBody()).steps() : List.of();
+            return asksForSteps() ? StepBatch.read(requestBody()).steps() : List.of();
         }
 
         public boolean asksForVotes() {

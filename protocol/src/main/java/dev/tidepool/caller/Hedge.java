@@ -33,6 +33,9 @@ final class Hedge {
     /** A cell in which so many leaders have had their turns is likely to have no quorum. */
     private static final int TURNS_UNTIL_BACKOFF = 2;
 
+    /** By then the request has left three times. */
+    private static final int LOOKS_UNTIL_LOST = 3;
+
     private static final int DOUBLINGS_UNDER_LOAD = 2;
 
     interface Listener {
@@ -108,6 +111,9 @@ final class Hedge {
 
     private long quickestPongNs;
     private boolean hasTurned;
+    /** Whether the leader has said anything about the request in this turn. */
+    private boolean acknowledged;
+
     private boolean deciding;
     private Scheduler.Timer timer = () -> {};
     private Scheduler.Timer decision = () -> {};
@@ -186,7 +192,7 @@ final class Hedge {
         challengedNs = null;
         looks = 1;
         ponged = wasRefused = false;
-        hasQuorum = awaitsSlowMember = false;
+        hasQuorum = awaitsSlowMember = acknowledged = false;
         passed = 0;
         endComparison();
         long leastNs = CallerTimes.LEAST_SILENCE_NS << (hearing.areNodesBusy() ? 1 : 0);
@@ -233,6 +239,7 @@ final class Hedge {
     /** The node is at work on the request. */
     void reported(int node, boolean hearsQuorum, boolean needsSlowMember) {
         if (node == leader) {
+            acknowledged = true;
             hasQuorum = hearsQuorum;
             awaitsSlowMember = needsSlowMember;
         }
@@ -240,6 +247,7 @@ final class Hedge {
 
     /** The leader asks to be left alone. */
     void rest(long retryAfterNs) {
+        acknowledged = true;
         wasRefused = true;
         lookIn(Math.min(Pacing.afterHintNs(retryAfterNs), turnNs()), false);
     }
@@ -465,7 +473,18 @@ final class Hedge {
     }
 
     private boolean isOverdue() {
-        return scheduler.nowNs() - turnBeganNs >= turnNs();
+        return scheduler.nowNs() - turnBeganNs >= turnNs() || losesTheRequest();
+    }
+
+    /** A calm leader reports on each repeat at once. One that only answers pings is behind a path that drops large datagrams. */
+    private boolean losesTheRequest() {
+        return !acknowledged
+                && looks > LOOKS_UNTIL_LOST
+                && scheduler.nowNs() - turnBeganNs
+                        >= CallerTimes.PATIENCE_NS + ROUND_TRIPS_IN_A_TURN * rpc.roundTripNs()
+                && hearing.hasHeard(leader, turnBeganNs + 1)
+                && hearing.hasNoQueue(leader, priority)
+                && !hearing.areNodesBusy();
     }
 
     /** The wait that the node's queue explains. Beside a calm member it explains none, as that may as well lead. */

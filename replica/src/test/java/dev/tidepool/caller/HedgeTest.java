@@ -17,6 +17,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.lead.Lead;
+import dev.tidepool.lead.Ping;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.testing.SimHost;
 import java.util.List;
@@ -202,6 +203,27 @@ class HedgeTest {
         server.sent.clear();
         answered(CELL + 2, WEST_PROMOTES);
         assertThat(server.asked(Lead.TRY)).containsExactly(ANCHOR);
+    }
+
+    /** As behind a path that drops large datagrams. */
+    @ParameterizedTest
+    @CsvSource({"1, 900", "2, 1800"})
+    void membersThatAnswerOnlyPingsAreSoonLeftAndThenPassedOver(int members, int mostMs) {
+        for (int node = ANCHOR; node > ANCHOR - members; node--) {
+            cells.kill(node);
+            SimHost host = cells.network.start(node);
+            var dispatcher = new Dispatcher(host, host, cells.random.split());
+            dispatcher.serveQuestions(Lead.QUESTION, (ask, caller) -> {});
+            dispatcher.serveAtOnce(
+                    Lead.PING, (ping, caller) -> caller.answer(new Ping.Pong(true, false, false, List.of())));
+        }
+
+        answered(CELL, Transaction.READ);
+        assertThat(server.lastWaitNs).isLessThan(mostMs * MS);
+
+        server.sent.clear();
+        answered(CELL + 1, Transaction.READ);
+        assertThat(server.asked(Lead.QUESTION)).containsExactly(ANCHOR - members);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.tidepool.sim.check;
 
 import dev.tidepool.anchor.Bundles;
+import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Accept;
@@ -97,8 +98,7 @@ final class Scrutineer implements Consumer<Wires.Packet> {
             stepsByExchange.put(packet.exchange(), steps);
             for (Step step : steps) {
                 if (step instanceof Step.AskVote ask) {
-                    note(ask.accept());
-                    drivers.put(Election.of(ask.accept()), packet.from());
+                    noteBatched(packet.from(), ask.accept());
                 }
             }
         } else if (packet.asks(OldMethods.RELAY) && world.wires.credentialOf(packet.from()) == null) {
@@ -126,7 +126,17 @@ final class Scrutineer implements Consumer<Wires.Packet> {
         }
     }
 
-    /** Repair's driver sends itself no batch, so its own vote shows only in its row. */
+    /** Repair's driver sends itself no batch. Its vote for a swap shows in its row, and any other is taken as an anchor's is. */
+    private void noteBatched(int sender, Accept accept) {
+        note(accept);
+        boolean isDriver = drivers.putIfAbsent(Election.of(accept), sender) == null; // A later sender may only relay.
+        if (isDriver
+                && accept.vote().value().commands().stream()
+                        .noneMatch(each -> each.action() instanceof Action.Reseat)) {
+            noteOwn(sender, accept, worthOf(sender, accept.cell()));
+        }
+    }
+
     void held(int node, Accept accept, Standing standing) {
         if (Objects.equals(drivers.get(Election.of(accept)), node)) {
             noteOwn(node, accept, worthOf(standing));

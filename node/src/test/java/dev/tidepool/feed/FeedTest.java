@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Volume i is on the servers i and i + 1, modulo the number of racks. A rack has five nodes. */
@@ -188,6 +189,26 @@ class FeedTest {
     }
 
     @Test
+    void aVolumeWithNoQuorumHoldsUpNoOtherAndIsShownWhenItAnswers() {
+        pool.change(new RosterChange().stopRepair(true));
+        var reader = new Reader(pool, "");
+        pool.answer(0, new Action.Promote("s1", 1));
+        pool.answer(3, new Action.Promote("s4", 1));
+        List<Integer> cutOff = pool.members(0).stream()
+                .filter(node -> node != pool.id(0) && !pool.members(3).contains(node))
+                .limit(Seat.MAJORITY)
+                .toList();
+        cutOff.forEach(node -> pool.at(node).host().pause());
+
+        assertThat(List.of(reader.next(), reader.next())).noneMatch(FeedPage::current);
+        assertThat(reader.shown).containsExactly(new Change("v3", new VolumeRecord(2, "s4", null)));
+        cutOff.forEach(node -> pool.at(node).host().resume());
+        reader.restart();
+        assertThat(reader.catchUp()).contains(V0_ALONE);
+        assertThat(reader.gaps).isZero();
+    }
+
+    @Test
     void aTenantSeesOnlyItsPrefixWhateverItsBookmarkSays() {
         var reader = new Reader(pool, "v1");
         pool.answer(0, new Action.Promote("s1", 1));
@@ -205,6 +226,20 @@ class FeedTest {
     }
 
     @Test
+    void aBacklogComesInPagesWithEachVolumeOnce() {
+        var reader = new Reader(pool, "");
+        List<NewVolume> many = IntStream.range(0, 6_000)
+                .mapToObj(i -> new NewVolume("w" + i, "s0", "s1"))
+                .toList();
+        RosterView roster = pool.at(pool.id(0)).node().roster().view();
+        pool.await(done -> new Creator(pool.client, roster)
+                .createAll(many, Creator.Share.ALL, (position, creation) -> {}, () -> done.accept(true)));
+
+        assertThat(reader.next().changes()).hasSizeLessThan(many.size());
+        assertThat(reader.catchUp()).hasSameSizeAs(many).doesNotHaveDuplicates();
+    }
+
+    @Test
     void theHistoryHasEachGrantedChangeInOrderAndNoLoneVote() {
         pool.answer(6, new Action.Promote("s1", 1));
         pool.answer(6, new Action.Attach("s1", 2, "s3"));
@@ -215,7 +250,7 @@ class FeedTest {
         leaveALoneVote();
         pool.idsIn(2).forEach(pool::kill);
 
-        FleetHistory.Found found = pool.await(new FleetHistory(Reader.inventoryOf(pool), 3_000, "")::find);
+        FleetHistory.Found found = pool.await(new FleetHistory(Reader.inventoryOf(pool), 3_000, "", 0)::find);
         assertThat(found.changes().stream()
                         .filter(it -> it.was() != null || it.volume().equals("new"))
                         .map(it -> it.volume() + " " + it.kind()))
@@ -230,14 +265,14 @@ class FeedTest {
         members.forEach(pool::kill);
         members.forEach(pool::start);
         pool.clock.runFor(4 * SECOND);
-        FleetHistory.Found found = pool.await(new FleetHistory(Reader.inventoryOf(pool), 8_000, "")::find);
+        FleetHistory.Found found = pool.await(new FleetHistory(Reader.inventoryOf(pool), 8_000, "", 0)::find);
         assertThat(found.completeMs()).isBetween(4_000L, 4_500L);
     }
 
     @Test
     void aDeadRackLeavesTheHistoryCompleteSinceTheNodesStarted() {
         pool.idsIn(1).forEach(pool::kill);
-        FleetHistory.Found found = pool.await(new FleetHistory(Reader.inventoryOf(pool), 3_600_000, "")::find);
+        FleetHistory.Found found = pool.await(new FleetHistory(Reader.inventoryOf(pool), 3_600_000, "", 0)::find);
         assertThat(found.completeMs()).isBetween(10_000L, 600_000L);
     }
 

@@ -44,6 +44,9 @@ record Bookmark(
         } catch (IllegalArgumentException | MalformedException damaged) {
             throw new IllegalArgumentException("`after` is not the whole `next` of a page of the feed", damaged);
         }
+        if (mark.open.size() > 2 * FeedStep.MOST_OPEN) {
+            throw new IllegalArgumentException("`after` is longer than any page of the feed gives");
+        }
         if (!mark.prefix.equals(prefix)
                 || !mark.open.stream().allMatch(hint -> hint.volume().startsWith(prefix))) {
             throw new IllegalArgumentException("`after` is from a feed with another prefix");

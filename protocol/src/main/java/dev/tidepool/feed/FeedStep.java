@@ -27,7 +27,7 @@ final class FeedStep {
     private static final int MOST_VOLUMES = 5_000;
 
     /** They lengthen the bookmark, which must fit a request. */
-    private static final int MOST_OPEN = 512;
+    static final int MOST_OPEN = 512;
 
     /** So old a hint is given up, as a gap, if it keeps the reader from going on. */
     private static final long STUCK_AFTER_S = 60;
@@ -147,7 +147,7 @@ final class FeedStep {
         for (Pulled page : pulled) {
             List<Hint> more = stillOpen(page.hints());
             if (!more.isEmpty() && open.size() + more.size() > MOST_OPEN) {
-                gap |= open.removeIf(hint -> hint.isOlderThan(STUCK_AFTER_S, nowS) && hasFailed(hint));
+                gap |= open.removeIf(hint -> hint.isOlderThan(STUCK_AFTER_S, nowS));
                 heldUp.add(page.node());
             }
             if (!heldUp.contains(page.node())) {

@@ -64,16 +64,8 @@ public final class FleetHistory {
      */
     public record Found(List<Change> changes, List<String> unread, Set<Integer> silentNodes, long completeMs) {}
 
-    public FleetHistory(Inventory inventory, long ageMs, String prefix) {
-        this(inventory, ageMs, prefix, 0);
-    }
-
-    /** Looks at one volume in so many, and leaves out creations. */
-    public static FleetHistory sample(Inventory inventory, long ageMs, int oneIn) {
-        return new FleetHistory(inventory, ageMs, "", oneIn);
-    }
-
-    private FleetHistory(Inventory inventory, long ageMs, String prefix, int oneIn) {
+    /** With {@code oneIn} at 0 it finds all changes. Otherwise it looks at one volume in so many, and leaves out creations. */
+    public FleetHistory(Inventory inventory, long ageMs, String prefix, int oneIn) {
         this.inventory = inventory;
         this.ageMs = ageMs;
         query = new NoteQuery(Position.NONE, ageMs + MARGIN_MS, prefix, oneIn, NoteQuery.MOST_NOTES);

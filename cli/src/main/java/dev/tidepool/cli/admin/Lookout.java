@@ -154,11 +154,12 @@ public final class Lookout implements AutoCloseable {
             List<String> silentNodes,
             @Nullable Long volumes) {}
 
-    public Past past(Duration age, String prefix) {
+    public Past past(Duration age, String prefix, boolean withCreations) {
         Connection connection = operator.connection;
         Inventory inventory = operator.equip((rpc, view) ->
                 new Inventory(rpc, new ShardMap(view, null), view::nodes, view.nodeIds(), connection::meet));
-        FleetHistory.Found found = connection.await(new FleetHistory(inventory, age.toMillis(), prefix)::find);
+        FleetHistory.Found found =
+                connection.await(new FleetHistory(inventory, age.toMillis(), prefix, withCreations ? 0 : 1)::find);
         var heard = new ArrayList<>(operator.fromRoster(RosterView::nodeIds));
         heard.removeAll(found.silentNodes());
         Optional<Long> volumes = operator.inspect(

@@ -41,12 +41,12 @@ record Storm(long startMs, int oneIn, boolean complete, Series failovers, Series
 
     /** A coarse sample tells how fine a one it can afford. */
     static void find(Inventory inventory, Consumer<Storm> done) {
-        FleetHistory.sample(inventory, PERIOD_MS, FIRST_ONE_IN).find(coarse -> {
+        new FleetHistory(inventory, PERIOD_MS, "", FIRST_ONE_IN).find(coarse -> {
             int oneIn = Math.max(1, FIRST_ONE_IN * coarse.changes().size() / SAMPLED_CHANGES);
             if (oneIn >= FIRST_ONE_IN / 2) {
                 done.accept(of(coarse, FIRST_ONE_IN));
             } else {
-                FleetHistory.sample(inventory, PERIOD_MS, oneIn).find(fine -> done.accept(of(fine, oneIn)));
+                new FleetHistory(inventory, PERIOD_MS, "", oneIn).find(fine -> done.accept(of(fine, oneIn)));
             }
         });
     }

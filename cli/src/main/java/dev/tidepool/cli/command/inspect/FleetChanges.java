@@ -123,7 +123,7 @@ final class FleetChanges {
                 .and(it -> it.timeMs() >= since.toEpochMilli()
                         && Instant.ofEpochMilli(it.timeMs()).isBefore(until));
         Duration age = Duration.between(since, Instant.now());
-        Lookout.Past past = lookout.past(age, prefix);
+        Lookout.Past past = lookout.past(age, prefix, !failovers);
         List<FleetHistory.Change> changes =
                 past.found().changes().stream().filter(wanted).toList();
 

@@ -5,6 +5,7 @@ It exits with 1 if the history is wrong. Nothing is sampled but the kernel's own
 """
 import argparse
 import collections
+import contextlib
 import csv
 import os
 import re
@@ -36,13 +37,13 @@ def log_of(file: Path) -> list[tuple[float, str]]:
 
 def open_threads(replay: int) -> dict[tuple[str, int], int]:
     nodes = set(map(int, subprocess.check_output(["pgrep", "-x", "java", "-P", str(replay)]).split()))
-    return {
-        (kind_of((task / "comm").read_text().strip(), pid, replay, nodes), int(task.name)): os.open(
-            task / "schedstat", os.O_RDONLY
-        )
-        for pid in nodes | {replay}
-        for task in Path(f"/proc/{pid}/task").iterdir()
-    }
+    threads = {}
+    for pid in nodes | {replay}:
+        for task in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The thread has ended.
+                kind = kind_of((task / "comm").read_text().strip(), pid, replay, nodes)
+                threads[kind, int(task.name)] = os.open(task / "schedstat", os.O_RDONLY)
+    return threads
 
 
 def usage_of(threads: dict[tuple[str, int], int]) -> Usage:

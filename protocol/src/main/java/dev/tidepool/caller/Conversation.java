@@ -33,9 +33,6 @@ final class Conversation implements Hedge.Listener {
     private static final int MAX_OPEN = 5;
     private static final int HINTS_UNTIL_REFUSED = 3;
 
-    /** A queue that a call could have sat through more often than this does not explain why its time ran out. */
-    private static final int QUEUES_IN_A_TIMEOUT = 50;
-
     final Route route;
     final Agenda agenda = new Agenda();
     private final Caller caller;
@@ -331,7 +328,7 @@ final class Conversation implements Hedge.Listener {
     private long hintNs(Chore chore) {
         long hintNs = turn != null ? turn.place.hintNs(chore.request.timeoutNs()) : 0;
         long queueNs = Math.max(chore.queueNs, queueNs(hedge.leader(priority)));
-        return hintNs == 0 && QUEUES_IN_A_TIMEOUT * queueNs >= chore.request.timeoutNs() ? queueNs : hintNs;
+        return hintNs == 0 && RpcTimes.explains(queueNs, chore.request.timeoutNs()) ? queueNs : hintNs;
     }
 
     /** The leader's, or that of the quickest quorum. */
@@ -418,7 +415,7 @@ final class Conversation implements Hedge.Listener {
             for (int i = 0; i < petition.size(); i++) {
                 note(petition.chores.get(i), petition.isTry(i) ? "tried" : "asked", leader);
             }
-            Ask ask = petition.toAsk(route.location(), scheduler.nowNs(), hedge.leaseNs(), hedge.roundTripNs());
+            Ask ask = petition.toAsk(route.location(), scheduler.nowNs(), hedge.roundTripNs());
             exchange.send(leader, exchange.encode(ask));
         }
 

@@ -231,11 +231,6 @@ final class Hedge {
         quickestPongNs = 0;
     }
 
-    /** How long a leader should work on a question that is not repeated. A promote's may yet succeed, so it goes on. */
-    long leaseNs() {
-        return priority == Priority.FAILOVER ? Long.MAX_VALUE : 2 * turnNs();
-    }
-
     /** The node is at work on the request. */
     void reported(int node, boolean hearsQuorum, boolean needsSlowMember) {
         if (node == leader) {

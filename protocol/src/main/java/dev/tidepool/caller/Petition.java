@@ -2,6 +2,7 @@ package dev.tidepool.caller;
 
 import dev.tidepool.cell.Location;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.lead.Ask;
 import dev.tidepool.lead.Item;
 import dev.tidepool.rpc.Priority;
@@ -44,7 +45,7 @@ final class Petition {
     }
 
     /** All its operations get the time of the most patient, or a leader could drop a write and apply the one behind it. */
-    Ask toAsk(Location location, long nowNs, long mostNs, long roundTripNs) {
+    Ask toAsk(Location location, long nowNs, long roundTripNs) {
         long leftNs = 0;
         long waitedNs = 0;
         boolean wholeState = false;
@@ -54,8 +55,7 @@ final class Petition {
             waitedNs = Math.max(waitedNs, chore.told ? 0 : nowNs - (chore.deadlineNs - chore.request.timeoutNs()));
             wholeState |= chore.request.wholeState();
         }
-        // A writer with little time gives way to no promote, so a try is told of all that it has.
-        leftNs = leftNs == 0 ? mostNs : hasTries() ? leftNs : Math.min(leftNs, mostNs);
+        leftNs = leftNs == 0 ? Timeouts.USUAL_NS : leftNs;
         var items = new ArrayList<Item>(chores.size());
         for (int i = 0; i < chores.size(); i++) {
             items.add(isTry(i) ? chores.get(i).attempt(leftNs) : chores.get(i).question(leftNs));

@@ -2,6 +2,7 @@ package dev.tidepool.limiter;
 
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
+import dev.tidepool.rpc.RpcTimes;
 import java.util.random.RandomGenerator;
 
 /**
@@ -9,8 +10,11 @@ import java.util.random.RandomGenerator;
  * as its callers wait, however large it is. Only a line that new rounds keep from shrinking loses any.
  */
 final class Backlog {
-    /** A flood asks for this many times what it is served. Its retries are booked at as small a share of that. */
+    /** A flood asks for this many times what it is served. */
     private static final int FLOOD_FACTOR = 2;
+
+    /** Retries are booked this many turns apart. At half of a flood's pace, batches are small and the nodes still full. */
+    private static final int TURNS_PER_RETRY = 3;
 
     /** A line that takes under this part of its callers' time is a queue, however long it stands. */
     private static final int PART_OF_TIMEOUT = 3;
@@ -82,7 +86,8 @@ final class Backlog {
 
     /** Whether work of this age may have been part of a backlog. */
     boolean wasRecent(long ageNs) {
-        return scheduler.nowNs() - untilNs < Math.min(ageNs, Timeouts.PATIENT_NS - LimiterTimes.FLOOD_GAP_NS);
+        return RpcTimes.explains(untilNs - LimiterTimes.FLOOD_GAP_NS - sinceNs, ageNs)
+                && scheduler.nowNs() - untilNs < Math.min(ageNs, Timeouts.PATIENT_NS - LimiterTimes.FLOOD_GAP_NS);
     }
 
     long leastHintNs() {
@@ -97,7 +102,7 @@ final class Backlog {
             return Timeouts.PATIENT_NS + random.nextLong(Timeouts.PATIENT_NS);
         }
         // Short of a flood, a line that stands still may only be cut off, which says nothing of the nodes' pace.
-        long lengthNs = flood ? Math.min(FLOOD_FACTOR * turnNs() * operations, Timeouts.PATIENT_NS) : 0;
+        long lengthNs = flood ? Math.min(TURNS_PER_RETRY * turnNs() * operations, Timeouts.PATIENT_NS) : 0;
         bookedUntilNs = scheduler.nowNs() + startNs + lengthNs;
         return startNs + random.nextLong(Math.max(LimiterTimes.LEAST_HINT_NS, lengthNs));
     }

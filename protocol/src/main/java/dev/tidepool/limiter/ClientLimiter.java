@@ -82,12 +82,12 @@ public final class ClientLimiter {
     public Place enter(Round round) {
         var place = new Place(round);
         if (!parkIfSilent(place)) {
-            if (place.meetsQueue() && !(line.isEmpty() && isWindowOpen())) {
+            if (place.needsWindow() && !(line.isEmpty() && isWindowOpen())) {
                 line.add(place);
                 backlog.joined();
                 review.after(scheduler, LimiterTimes.REVIEW_EVERY_NS);
             } else {
-                place.begin(Stage.UNDER_WAY);
+                place.begin();
             }
         }
         return place;
@@ -142,7 +142,7 @@ public final class ClientLimiter {
             Place next = line.getFirst().isLate() ? line.removeLast() : line.removeFirst();
             if (next.isHeld() && !parkIfSilent(next)) {
                 backlog.served();
-                next.letGo(Stage.UNDER_WAY);
+                next.letGo();
             }
         }
     }
@@ -153,12 +153,10 @@ public final class ClientLimiter {
         var queued = new ArrayDeque<Place>(0);
         for (Place place : waiting) {
             if (place.isHeld() && !parkIfSilent(place)) {
-                if (place.heldUpBy() != null) {
-                    place.letGo(Stage.STALLED);
-                } else if (place.meetsQueue()) {
+                if (place.needsWindow()) {
                     queued.addFirst(place);
                 } else {
-                    place.letGo(Stage.UNDER_WAY);
+                    place.letGo();
                 }
             }
         }
@@ -176,12 +174,7 @@ public final class ClientLimiter {
     private boolean isRefused(Place oldest) {
         return line.size() > MAX_HELD
                 || (backlog.isFlood() && line.size() > 1 && oldest.ageNs() >= LimiterTimes.MAX_HOLD_NS)
-                || (backlog.stands() && oldest.isLate() && !isOverloadOverAt(oldest.sinceNs));
-    }
-
-    /** Nodes that have answered at once since before that time show that a cut has followed the queues. */
-    private boolean isOverloadOverAt(long atNs) {
-        return congestion.isCalmSince(atNs - LimiterTimes.LONG_SILENCE_NS);
+                || (backlog.stands() && oldest.isLate() && !congestion.isCalmSince(oldest.sinceNs));
     }
 
     private enum Stage {
@@ -230,10 +223,15 @@ public final class ClientLimiter {
             return leader == ANY_NODE ? congestion.widespreadNs() : congestion.guessNs(leader);
         }
 
-        private void begin(Stage first) {
-            stage = first;
+        private boolean needsWindow() {
+            return meetsQueue() && heldUpBy() == null;
+        }
+
+        /** One that follows a scout into its silence would only keep a place in the window from others. */
+        private void begin() {
+            stage = heldUpBy() == null ? Stage.UNDER_WAY : Stage.STALLED;
             sinceNs = scheduler.nowNs();
-            if (first == Stage.UNDER_WAY) {
+            if (stage == Stage.UNDER_WAY) {
                 window.enter();
             }
             if (scouts[kind()] == null) {
@@ -245,8 +243,8 @@ public final class ClientLimiter {
             return leader == ANY_NODE ? 0 : 1;
         }
 
-        private void letGo(Stage first) {
-            begin(first);
+        private void letGo() {
+            begin();
             round.go();
         }
 
@@ -271,11 +269,11 @@ public final class ClientLimiter {
         public long hintNs(long ageNs) {
             long nowNs = scheduler.nowNs();
             // A short queue somewhere does not explain why a round has been out for seconds.
-            boolean explained = congestion.hasHeardOfAQueue()
-                    && (queued ? isHeld() || ageNs() < explainedNs() : ageNs < explainedNs());
+            boolean explained =
+                    RpcTimes.explains(congestion.longestRecentNs(), ageNs) && (isHeld() || ageNs() < explainedNs());
             boolean overloaded = (queued && isHeld()) || backlog.wasRecent(ageNs) || explained;
             boolean othersWereServed = queued && (isHeld() || ageNs() < ageNs / 2) && nowNs - servedNs < ageNs;
-            return othersWereServed || (overloaded && !isOverloadOverAt(nowNs - ageNs)) ? bookRetryNs(1) : 0;
+            return (othersWereServed || overloaded) && !congestion.isCalmSince(nowNs - ageNs) ? bookRetryNs(1) : 0;
         }
 
         /** A cell that is cut off must not keep the place from others. */
@@ -283,6 +281,8 @@ public final class ClientLimiter {
             if (stage == Stage.UNDER_WAY) {
                 leaveWindow();
                 stage = Stage.STALLED;
+                Place scout = scouts[kind()];
+                scouts[kind()] = scout == null || scout.stage != Stage.STALLED ? this : scout;
             }
         }
 

@@ -5,9 +5,6 @@ import static dev.tidepool.env.Scheduler.SECOND;
 
 /** How a client tells a burst from a flood, and how long it holds its rounds back. */
 final class LimiterTimes {
-    /** A shorter silence is most likely a queue. */
-    static final long LONG_SILENCE_NS = 500 * MS;
-
     /** A flood also loses requests, and makes them wait for sockets and cores, which no node reports. */
     static final long UNREPORTED_NS = 3 * SECOND;
 

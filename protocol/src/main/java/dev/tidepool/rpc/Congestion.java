@@ -28,7 +28,7 @@ public final class Congestion {
     private int lightInARow;
     private long anyQueueUntilNs;
     private long longestQueueNs;
-    private long heardNs = Long.MIN_VALUE;
+    private boolean lastWasCalm;
     private long queuesGoneNs = Long.MIN_VALUE;
 
     Congestion(Scheduler scheduler) {
@@ -57,8 +57,8 @@ public final class Congestion {
             lastNode = node;
             longestQueueNs = Math.max(delayNs, longestRecentNs());
             anyQueueUntilNs = delayNs > 0 ? scheduler.nowNs() + RpcTimes.QUEUE_MEMORY_NS + delayNs : anyQueueUntilNs;
-            heardNs = scheduler.nowNs();
-            queuesGoneNs = delayNs > 0 ? Math.max(queuesGoneNs, heardNs + delayNs) : queuesGoneNs;
+            lastWasCalm = delayNs == 0;
+            queuesGoneNs = delayNs > 0 ? Math.max(queuesGoneNs, scheduler.nowNs() + delayNs) : queuesGoneNs;
             queuedInARow = report == null ? 0 : Math.min(queuedInARow + 1, WIDESPREAD);
             if (delayNs > RpcTimes.SHARED_QUEUE_NS) {
                 if (!lastQueued.remove(node) && lastQueued.size() == WIDESPREAD) {
@@ -121,9 +121,9 @@ public final class Congestion {
         return anyQueueUntilNs - scheduler.nowNs() > 0;
     }
 
-    /** Whether every reported queue of clients' requests should have gone by that time, and a reply since had none. */
+    /** Whether every reported queue of clients' requests should have gone by that time, and the last reply had none. */
     public boolean isCalmSince(long sinceNs) {
-        return queuesGoneNs < sinceNs && heardNs >= sinceNs;
+        return queuesGoneNs < sinceNs && lastWasCalm;
     }
 
     /** The longest queue of clients' requests since there last was none to be heard of. */

@@ -87,5 +87,12 @@ public final class RpcTimes {
     /** Four million rows are counted in about 10 s of a core, and the node may share that core with several others. */
     static final long LONGEST_WORK_NS = 120 * SECOND;
 
+    private static final int QUEUES_IN_A_TIMEOUT = 50;
+
     private RpcTimes() {}
+
+    /** A queue that a call could have sat through many times over is not why its time ran out. */
+    public static boolean explains(long queueNs, long timeoutNs) {
+        return QUEUES_IN_A_TIMEOUT * queueNs >= timeoutNs;
+    }
 }

@@ -59,13 +59,8 @@ final class Backlog {
     }
 
     private void expire(Operation operation) {
-        long leftNs = operation.startNs + operation.timeoutNs() - scheduler.nowNs();
-        if (operation.errand != null && leftNs > 0) {
-            operation.deadline = scheduler.after(leftNs, () -> expire(operation));
-        } else {
-            waiting.remove(operation);
-            onExpiry.accept(operation);
-        }
+        waiting.remove(operation);
+        onExpiry.accept(operation);
     }
 
     void trace(String phase) {

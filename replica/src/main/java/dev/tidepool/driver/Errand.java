@@ -24,9 +24,6 @@ public final class Errand {
     /** It has once ended here with no answer, so it may yet take effect elsewhere. */
     private boolean left;
 
-    /** Its caller's repeats have added this to its request's time. */
-    long extraNs;
-
     private boolean displaced;
     private @Nullable Denial denial;
 
@@ -46,11 +43,6 @@ public final class Errand {
         this.kind = kind;
         this.asker = asker;
         this.earlier = earlier;
-    }
-
-    /** Its caller still waits, and has said so this long after it first asked. */
-    public void prolongBy(long ns) {
-        extraNs = Math.max(extraNs, ns);
     }
 
     /** Keeps the caller's later writes from passing it. */

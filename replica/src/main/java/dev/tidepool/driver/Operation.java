@@ -149,7 +149,7 @@ final class Operation {
     }
 
     long timeoutNs() {
-        return request.timeoutNs() + (errand == null ? 0 : errand.waitedNs + errand.extraNs);
+        return request.timeoutNs() + (errand == null ? 0 : errand.waitedNs);
     }
 
     /** The result of a read in the place of a slot. No receipt could show a key's other tries the same values, so it has none. */

@@ -127,13 +127,7 @@ final class Job {
         caller = sender;
         roundTripMs = again.roundTripMs();
         heardNs = leader.rpc.scheduler().nowNs();
-        long extraNs = heardNs - startNs + timeoutOf(again) - timeoutOf(ask);
-        errands.forEach(errand -> errand.prolongBy(extraNs));
         report();
-    }
-
-    private static long timeoutOf(Ask ask) {
-        return ask.items().get(0).request().timeoutNs();
     }
 
     /** When the caller last sent it. */

@@ -16,6 +16,7 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Parcel;
+import dev.tidepool.driver.Request;
 import dev.tidepool.lead.Item;
 import dev.tidepool.lead.Report;
 import java.util.ArrayList;
@@ -154,7 +155,7 @@ class FerryTest {
                 reader.deliver(parcel);
             }
         };
-        Hand.Sent read = reader.send(1, question(Transaction.READ));
+        Hand.Sent read = reader.send(1, Item.question(Request.of(Transaction.READ, 20 * SECOND)));
         cells.clock.runFor(SECOND);
         reader.onParcel = parcel -> {};
         cells.clock.runFor(8 * SECOND);

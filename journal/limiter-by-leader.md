@@ -11,6 +11,14 @@ An eighth of that workload on four cores (`experiments/stress/timeline.py`) show
 The limiter dated from when a caller asked all seven members in each round. Past a queue of 25 ms it made a random pause after each round, of up to 0.8 s.
 Among thousands of clients some drew long pauses in a row. Such a client's line did not shrink for a second, so it took itself for a flood.
 
+| an eighth of the full size, on four cores | unanswered | waits in s: p99, longest |
+| --- | --- | --- |
+| `zone-waves` before | 121 checks | checks 4.3; attaches 2.7, 7.0; promotes 1.5, 1.9 |
+| after | none | checks 2.0, 4.6; attaches 3.1, 5.7; promotes 1.7, 2.0 |
+| `zone-power` after | none | attaches 3.9, 7.2; promotes 1.5, 2.2 |
+
+Each is one run, whose history verified. The machine's other cores were busy, so the waits say less than the counts.
+
 ## What changed
 
 | change | why | its gain |
@@ -20,7 +28,7 @@ Among thousands of clients some drew long pauses in a row. Such a client's line 
 | The newest passes the oldest only in that one's last 2 s, and not in its second half | It starved the oldest calls of a line that was 5 s long | Not measured alone |
 | Two replies with a queue, and none without, mean that unheard nodes have one too. It was four | A caller in a large crowd hears one node in each round, and had forgotten the first by the fourth | 20,000 callers at 1.8 times the capacity: 135,877 reads ran out of time without it, and none with it |
 | The window is at most 512, for 1,024 | One client's rounds made a queue that no lane saw | A bystander's median fell from 35 ms to under 30 |
-| While failovers come, a turn serves 20 other requests, for 24 | With no pauses the nodes have no lulls | A promote's median in a flood of reads fell from 42 to 30 ms, for 2% of the reads |
+| While failovers come, a turn serves 16 other requests, for 24 | With no pauses the nodes have no lulls | A promote's median in a flood of reads fell from 42 ms to under 30. With 20 it was 30, for 2% of the reads. The cost of 16 lies between that and a quarter |
 
 ## What failed
 
@@ -51,8 +59,25 @@ The caller sat out the hint, and then took the next look for its first, which re
 An eighth of `stale-drain` answered every call, but 2,898 of 135,744 reads took over a second, and the longest 9.8 s. Nearly all of the slowest were redirected, and they were an eighth of the redirected ones.
 Those cells' old anchor had been drained, and had then died. A busy member looked into a late leader only if that was one of the cell's members, so these callers got no verdict, and sat out a whole turn of 4 s.
 A member now offers to stand in for any leader that has no seat. In `HedgeTest` the wait fell from 4,023 ms to under 200.
+In the first 9 s after the deaths, the promotes' p99 fell from 2.8 s to 0.7 and 0.4 in two runs, and the reads' from 4.9 s to 2.2 and 1.4. The longest read still took 9.6 s in one of those, which was not traced.
+
+## What fresh seeds showed
+
+Another model ran `OverloadTest` on seeds that the changes above had not seen, and six cases failed on the first. So the first form had been fitted to the test's own.
+
+| failure | cause | cure |
+| --- | --- | --- |
+| A flood during a cut lasted too long | Rounds that followed a long silence took places in the window. And a round that had met one was not the round that the limiter watched | They go outside the window, and a stalled round becomes the scout |
+| A cut after a burst was called overload | Rounds that ran out of time counted as served. And any queue of 10 ms explained any timeout | Nothing is called overload once the last queue should have gone and a reply has had none. A queue must be a fiftieth of the timeout |
+| Retries kept reads over 50 ms | They were booked at half of the flood's pace. Small batches then fill the nodes | A third |
+| A leader gave up on members that answer only now and then, on 7 seeds of 30 | A question had a lease of two turns, which ended its round | The lease is gone. Cells with no quorum share their repeats anyway. On two seeds of `StarvationTest` no call went unanswered after this, where up to 208 had on others |
+
+Two were not cured. As a flood of writes ends, callers go round the last node with a queue, and the stand-ins' duels can hold a read for over a second.
+And a first read at a hot node takes over 250 ms if the member that its caller pings is hot too.
 
 ## What is left
 
 - With 25,000 callers on those seven nodes, most reads run out of time. With 40,000, so do promotes, as they did before.
-- Four of `OverloadTest`'s old limits are below what the path through a leader takes on idle nodes, or need a caller to know of a hot node before it has asked it. They stay expected failures.
+- Some of `OverloadTest`'s old limits stay expected failures. Four are at or below the network's own time for the path through a leader, and one needs a caller to know of a hot node before it has asked it.
+  A promote's median in the largest floods is 30 to 50 ms, for under 30.
+- A stand-in still takes two phases with all seven members. In an eighth of `zone-waves` that was about 3% of the promotes and 10% of the returning checks, so batching them was not built.

@@ -36,3 +36,4 @@ It needs three ferried phases of two round trips each: one finds the newest stat
 
 One promote in about 2,000 hung for 10 s in a real run of such cuts, with no loss. Neither these seeds nor 400 more with busy and mending nodes showed that.
 A likely cause is that its caller [left a leader every 40 ms](limiter-by-leader.md#leaders-that-duelled-for-one-caller), since in such a cut every member takes every other for dead.
+After that was mended, one more run answered all of its 3,995 calls.

@@ -49,7 +49,7 @@ Every wait grows with the caller's usual answer time, its round trip and the que
 A caller remembers a node that it left for its silence, or that a member takes for dead. Its other cells then begin with their next seat, and the node is pinged until it answers. One that calm members have outrun is passed over for 5 s, as it may be starved. So a dead anchor costs a caller one wait, and not one for each volume.
 All callers go through the seats in the same order, so they agree on the stand-in.
 
-With no quorum, the leader's turn doubles up to 4 s, and ordinary work is repeated four times a turn. Its leader works on it for two turns at most, so those that were left stop asking.
+With no quorum, the leader's turn doubles up to 4 s, and ordinary work is repeated four times a turn. Its leader worked on it for two turns at most, until [that lease went](limiter-by-leader.md#what-fresh-seeds-showed).
 
 ## Other mistakes
 

@@ -314,6 +314,9 @@ final class Conversation implements Hedge.Listener {
         if (hintNs == 0 && (turn == null || !turn.place.isHeld())) {
             lost();
         }
+        if (turn != null) {
+            turn.place.stall(); // Or the limiter would count it as served.
+        }
         endings.turnAway(chore, hintNs);
         agenda.tidy(route.record());
         Sent last = sent.isEmpty() ? null : sent.get(sent.size() - 1);

@@ -19,13 +19,16 @@ final class Backlog {
     /** A line that takes under this part of its callers' time is a queue, however long it stands. */
     private static final int PART_OF_TIMEOUT = 3;
 
+    private static final int FEW = 2;
+
     private final Scheduler scheduler;
     private final RandomGenerator random;
     private long sinceNs;
     private long untilNs;
     private long joined;
     private long served;
-    private long excessAtLook;
+    private long joinedAtLook;
+    private long servedAtLook;
     private long lookedNs;
     private boolean stands;
     private boolean flood;
@@ -39,8 +42,9 @@ final class Backlog {
         untilNs = sinceNs - Timeouts.PATIENT_NS;
     }
 
-    void joined() {
-        prolong();
+    /** A line that a round or two have kept alive is no older for that. */
+    void joined(int held) {
+        prolong(!flood && held <= FEW);
         joined++;
     }
 
@@ -48,23 +52,29 @@ final class Backlog {
         served++;
     }
 
-    private void prolong() {
-        if (untilNs - scheduler.nowNs() <= 0) {
+    private void prolong(boolean beginsAnew) {
+        if (beginsAnew || untilNs - scheduler.nowNs() <= 0) {
             sinceNs = lookedNs = scheduler.nowNs();
-            joined = served = excessAtLook = 0;
+            joined = served = joinedAtLook = servedAtLook = 0;
             flood = stands = false;
         }
         untilNs = scheduler.nowNs() + LimiterTimes.FLOOD_GAP_NS;
     }
 
     void review(int held, long timeoutNs) {
-        prolong();
+        prolong(false);
         long nowNs = scheduler.nowNs();
         if (nowNs - lookedNs >= LimiterTimes.TREND_OVER_NS) {
+            long lately = joined - joinedAtLook;
             // One more may be a bystander's, in a second in which the nodes stalled.
-            stands = nowNs - sinceNs >= LimiterTimes.SHORT_BURST_NS && joined - served > excessAtLook + 1;
-            flood |= stands && joined >= FLOOD_FACTOR * served && held * turnNs() > timeoutNs / PART_OF_TIMEOUT;
-            excessAtLook = joined - served;
+            stands = nowNs - sinceNs >= LimiterTimes.SHORT_BURST_NS && lately > served - servedAtLook + 1;
+            boolean isTailingOff = 2 * lately * (nowNs - sinceNs) < joined * (nowNs - lookedNs);
+            flood |= stands
+                    && !isTailingOff
+                    && joined >= FLOOD_FACTOR * served
+                    && held * turnNs() > timeoutNs / PART_OF_TIMEOUT;
+            joinedAtLook = joined;
+            servedAtLook = served;
             lookedNs = nowNs;
         }
     }

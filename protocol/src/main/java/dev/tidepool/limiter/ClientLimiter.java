@@ -83,8 +83,8 @@ public final class ClientLimiter {
         var place = new Place(round);
         if (!parkIfSilent(place)) {
             if (place.needsWindow() && !(line.isEmpty() && isWindowOpen())) {
+                backlog.joined(line.size());
                 line.add(place);
-                backlog.joined();
                 review.after(scheduler, LimiterTimes.REVIEW_EVERY_NS);
             } else {
                 place.begin();
@@ -273,7 +273,7 @@ public final class ClientLimiter {
                     RpcTimes.explains(congestion.longestRecentNs(), ageNs) && (isHeld() || ageNs() < explainedNs());
             boolean overloaded = (queued && isHeld()) || backlog.wasRecent(ageNs) || explained;
             boolean othersWereServed = queued && (isHeld() || ageNs() < ageNs / 2) && nowNs - servedNs < ageNs;
-            return (othersWereServed || overloaded) && !congestion.isCalmSince(nowNs - ageNs) ? bookRetryNs(1) : 0;
+            return othersWereServed || (overloaded && !congestion.isCalmSince(nowNs - ageNs)) ? bookRetryNs(1) : 0;
         }
 
         /** A cell that is cut off must not keep the place from others. */

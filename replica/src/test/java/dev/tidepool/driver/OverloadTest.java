@@ -225,6 +225,20 @@ class OverloadTest {
         assertThat(refused).as("refused").isZero();
     }
 
+    /** Some clients had a read waiting just before, and the last checks come late. */
+    @Test
+    void norIsOneThatFollowsOtherWork() {
+        var crowd = new Crowd(20, 3_840);
+        crowd.stream(
+                0, 1_500, 5 * Crowd.CAPACITY_PER_SECOND / 2, crowd::anyClient, crowd::anyCell, () -> Transaction.READ);
+        int count = 11 * Crowd.CAPACITY_PER_SECOND;
+        List<Ended> checks =
+                crowd.stream(1_500, 3_700, count, crowd::anyClient, crowd::anyCell, () -> Transaction.READ);
+        crowd.run();
+
+        assertThat(checks.stream().filter(Ended::answered).count()).isEqualTo(count);
+    }
+
     @Test
     void aQueueThatStandsDoesNotShedTheSameCallsForEver() {
         var crowd = new Crowd(21, 300);

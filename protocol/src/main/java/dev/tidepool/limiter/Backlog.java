@@ -68,7 +68,7 @@ final class Backlog {
             long lately = joined - joinedAtLook;
             // One more may be a bystander's, in a second in which the nodes stalled.
             stands = nowNs - sinceNs >= LimiterTimes.SHORT_BURST_NS && lately > served - servedAtLook + 1;
-            boolean isTailingOff = 2 * lately * (nowNs - sinceNs) < joined * (nowNs - lookedNs);
+            boolean isTailingOff = 3 * lately * (nowNs - sinceNs) < 2 * joined * (nowNs - lookedNs);
             flood |= stands
                     && !isTailingOff
                     && joined >= FLOOD_FACTOR * served

@@ -17,8 +17,8 @@ final class LimiterTimes {
     /** A round that has less time left than this, and than it has waited, lets newer ones pass. */
     static final long TIME_TO_SERVE_NS = 2 * SECOND;
 
-    /** Whether a backlog shrinks is judged over this time. */
-    static final long TREND_OVER_NS = SECOND;
+    /** Whether a backlog shrinks is judged over this time. The third look then misses a burst of two seconds that came late. */
+    static final long TREND_OVER_NS = 1_100 * MS;
 
     /** In a flood, a round that has been held this long is refused. */
     static final long MAX_HOLD_NS = 700 * MS;

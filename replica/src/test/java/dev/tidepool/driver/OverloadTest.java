@@ -225,18 +225,15 @@ class OverloadTest {
         assertThat(refused).as("refused").isZero();
     }
 
-    /** Some clients had a read waiting just before, and the last checks come late. */
+    /** The last checks then come in the second in which the clients judge their lines. */
     @Test
-    void norIsOneThatFollowsOtherWork() {
+    void norIsOneThatIsALittleLate() {
         var crowd = new Crowd(20, 3_840);
-        crowd.stream(
-                0, 1_500, 5 * Crowd.CAPACITY_PER_SECOND / 2, crowd::anyClient, crowd::anyCell, () -> Transaction.READ);
-        int count = 11 * Crowd.CAPACITY_PER_SECOND;
-        List<Ended> checks =
-                crowd.stream(1_500, 3_700, count, crowd::anyClient, crowd::anyCell, () -> Transaction.READ);
+        int count = 12 * Crowd.CAPACITY_PER_SECOND;
+        List<Ended> checks = crowd.stream(0, 2_300, count, crowd::anyClient, crowd::anyCell, () -> Transaction.READ);
         crowd.run();
 
-        assertThat(checks.stream().filter(Ended::answered).count()).isEqualTo(count);
+        assertThat(checks.stream().filter(each -> !each.answered()).count()).isZero();
     }
 
     @Test

@@ -76,3 +76,31 @@ follows the volumes, not the nodes: nodes hold from 3,570 to 8,284 seats, the mo
 nodes in proportion to their storage servers, and at least 2 each (4 if both copies may share a rack).
 
 `mvn -pl protocol test -Dtest=PlacementScoreTest` prints these figures, and fails if a threshold is missed.
+
+## The rules in full, as of 0.9.0
+
+### Clusters that are too small for that
+
+A cluster needs 7 nodes, in any arrangement. These rules apply in order: no rule is bent to suit a later one.
+
+1. No rack holds a majority, except the rack that holds both copies. If one must, it is a rack with no copy.
+2. No zone holds a majority, except the zone that holds every copy.
+3. No machine holds a majority.
+4. The copies' zones hold at least 4 members.
+5. Each copy's rack holds 2 members, or 4 if it has both copies.
+6. No rack holds a third member beyond that.
+7. The rest stay in the copies' zone, or go to a third zone if the copies are in two.
+8. Members are on different machines.
+9. Members are in different racks.
+
+Among equally good nodes, the one whose hash with the cell's id is highest wins (rendezvous hashing). So an added node
+attracts only its own share, and a dead node's seats scatter over all the nodes that could take them.
+
+### Small zones, racks and machines
+
+A node's share is the mean number of seats on a node. Rules 4 to 9 would send far more to a place with few nodes, such as the first machine of a new zone or a rack that is being drained.
+So a zone, rack or machine with under about half the usable nodes of its peers gets seats in proportion to its nodes, up to twice their share. Some volumes in such a place then have fewer members nearby.
+A small zone or rack with equally few storage servers keeps its cells.
+
+Rules 1 to 3 override that limit, but rule 2 gives no node more than ten times its share. So a third zone that only breaks ties needs one node for every 70 in the cluster.
+Zones whose names differ only in case count as one.

@@ -200,3 +200,44 @@ in it [wait for its return](../docs/disks.md#rejoining).
 | Three added nodes hold 3,000 seats each, of the 3,900 that they end with | 21 s |
 | `drain` moves 4,200 seats; after `undrain` nine tenths are back | 2.9 s; 9.2 s |
 | A cell follows an `attach` to another zone | 9.5 s |
+
+## Details as of 0.9.0
+
+The manual has the short form of these.
+
+### A swap that was left half voted
+
+Repair finishes such a swap within seconds, or decides another in its place. A client that meets it first does the same.
+
+Unless the cell is [anchored](../docs/disks.md#anchored-cells), a swap ends the [refills](../docs/disks.md#refill) of the seats that it keeps, so one that is decided late could leave the cell without a quorum. A member therefore vetoes a swap that would end a refill and leave fewer than four live seats.
+If the swap costs the cell more than one running member, the member first asks the swap's seats, and four must answer. The proposer of a vetoed swap looks for a quorum without its voters.
+
+| the members that have not voted | what happens |
+| --- | --- |
+| are a quorum | The swap is dropped. A caller that cannot reach that quorum waits until another has done so |
+| would be a quorum with the absent members | The cell answers nothing until they return, or for as long as repair holds a rack: 10 minutes, or as set by `tidepool hold`. That time does not run on the small side of a cut. `status` shows only that members are missing |
+| are too few even so, or that time is over | The next request finishes the swap. The cell has no quorum then, and `status` says so |
+
+### The hand-over
+
+Between steps 2 and 3, only the old set of members knows that the cell has moved. So a former member is needed until the cell is *handed over*, which means that:
+
+- 4 of the new members have synced the new state, and
+- the catalog has the new location.
+
+Each former member sees to both conditions itself, and tries every 5 s until it succeeds.
+A caller that meets such a cell carries the state to the new members too. `status` is not healthy while a node cannot hand a cell over.
+
+A draining node takes no new cell. It counts each of its rows as a seat until that cell is handed over, or the catalog says that the cell is not in use.
+`drain` and `remove` succeed only when the node has counted all its rows and found no seat. A node on an empty folder would find none either, so both commands also check that neither the other nodes nor the catalog still name the node.
+
+### Scrub and clean-up
+
+The scrub visits each of a node's cells within about 6 hours, and begins anew when the node restarts. It finishes undecided slots, brings members up to date, and corrects the catalog.
+If two members have different states for one slot, the scrub logs that and raises an alert. It overwrites neither state.
+
+A *leftover* is a row of a cell that no volume uses. It comes from an interrupted `create`, a `create` that lost the race for a name, or a `delete` that the node missed. Leftovers are neither counted nor mended.
+
+A node finds leftovers by asking the catalog. A new cell becomes a leftover if it has had no name for 25 s, so a slower `create` has to make another cell.
+
+A row that is no longer needed is kept for at least 10 minutes. It is dropped only once the cell's members or the catalog [prove](leftovers.md#details-as-of-070) that nothing needs it.

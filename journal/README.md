@@ -203,6 +203,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [indexed-lists](indexed-lists.md) | A server's list reads only its own rows, and waiting searches share their proofs |
 | [bands](bands.md) | The nodes of large racks are dealt into bands, which bound their partners |
 | [one-pacer](one-pacer.md) | One class says when each piece of background work starts, by its rank and the load |
+| [short-swaps](short-swaps.md) | Deaths in a row lose cells through the length of a swap on a full core; what a swap costs, and which swaps and look-ups were needless |
 | [ten-times-the-data](ten-times-the-data.md) | The log takes only what changes in a shard; crowds of lists, whole lists and backups on large nodes |
 | [glances](glances.md) | Whole lists and backups read quiet cells in bulk |
 | [sums-for-lists](sums-for-lists.md) | Sums prove a search complete, in place of single volumes and shards |

@@ -11,3 +11,5 @@
 **Since then** the p99 has risen to about 400 ms, because mending [no longer backs off on crowded cores](../deaths-in-a-row.md). Without that rule it is 75 ms. The rule stays, since it keeps deaths in a row from losing cells.
 
 **Test.** `CrowdingTest.theRepairOfTwoDeathsInAStormLeavesBusyCoresToClients`.
+
+**Fixed** with [short swaps](../short-swaps.md). On four seeds the p99 rises from 17 ms to between 105 and 123, which is 6.2 to 7.2 times. The test demands under 8 again.

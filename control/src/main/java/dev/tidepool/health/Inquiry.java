@@ -41,6 +41,8 @@ final class Inquiry {
     private final Map<Integer, HealthMethods.Heartbeat> heartbeats = new LinkedHashMap<>();
     private List<NodeInfo> sampled = List.of();
     private int awaited;
+    private int awaitedPeers;
+    private boolean ended;
     private int confirmations;
     private boolean reached;
 
@@ -70,7 +72,8 @@ final class Inquiry {
     }
 
     void start(long patienceNs) {
-        awaited = 1 + peers.size();
+        awaited = 1;
+        awaitedPeers = peers.size();
         var question = new HealthMethods.Suspect(suspect.id());
         for (NodeInfo peer : peers) {
             prober.rpc.ask(
@@ -93,7 +96,7 @@ final class Inquiry {
     /** Nothing waits for these pings, so a real cut is found no later. */
     private void widenIfFewAnswer() {
         boolean isInDoubt = !areEnough(answering(peers)) || (seemsInCompany() && !halfSilent(rackMates));
-        if (awaited == 0 || reached || judge.cutOff() || !isInDoubt) {
+        if (ended || reached || judge.cutOff() || !isInDoubt) {
             return;
         }
         sampled = wideSample.get();
@@ -115,7 +118,8 @@ final class Inquiry {
             reached |= testimony.reached();
             confirmations += testimony.reached() ? 0 : 1;
         }
-        countDown();
+        awaitedPeers--;
+        endIfSettled();
     }
 
     private void tryOther(NodeInfo other) {
@@ -137,7 +141,14 @@ final class Inquiry {
     }
 
     private void countDown() {
-        if (--awaited == 0) {
+        awaited--;
+        endIfSettled();
+    }
+
+    /** A peer that reaches the suspect says so long before most have given up, and a dead or stalled one never answers. */
+    private void endIfSettled() {
+        if (!ended && awaited == 0 && (awaitedPeers == 0 || 2 * confirmations > peers.size())) {
+            ended = true;
             done.found(finding(), heartbeats);
         }
     }

@@ -89,7 +89,7 @@ final class Observer {
         awaited.add(id);
         long startedAtNs = prober.nowNs();
         long version = diagnoses.version(id);
-        prober.ping(id, patience.forNode(id), loss.sending(subject), heartbeat -> {
+        prober.ping(id, patience.beforeInquiry(id), loss.sending(subject), heartbeat -> {
             if (heartbeat != null) {
                 patience.answered(id, prober.nowNs() - startedAtNs);
                 onHeartbeat.accept(id, heartbeat);

@@ -29,6 +29,9 @@ public final class Pacer {
     /** A pass may find cells that lack members, and a lost cell is worse than a queue. */
     private static final double MOST_SLOWDOWN_OF_A_PASS = 100;
 
+    /** In cells a second. A large node's driver goes faster than this only while it has time to spare. */
+    private static final double SURE_MENDING_RATE = 1_280;
+
     /** So 5,000 seats are still whole 10 s after one death. */
     private static final double MOST_SLOWDOWN_OF_MENDING = 3;
 
@@ -143,11 +146,11 @@ public final class Pacer {
     }
 
     /**
-     * Whether a node has just died, and repair's partners answer late, or cells at risk meet a crowded loop. Never in a
-     * storm, whose attaches would be held back with the ordinary work.
+     * Whether a node has just died, and repair's partners answer late, or cells at risk meet a crowded loop. Never in or
+     * just after a storm, whose attaches and checks would be held back with the ordinary work.
      */
     public boolean meetsFullCores() {
-        if (scheduler.nowNs() - deathNs >= AFTER_A_DEATH_NS || isInStorm()) {
+        if (scheduler.nowNs() - deathNs >= AFTER_A_DEATH_NS || waves.agoNs() < 3 * RpcTimes.LULL_NS) {
             return false;
         }
         return line(Rank.NO_SLACK).wasPressed(HealthTimes.PRESSED_NS)
@@ -298,7 +301,9 @@ public final class Pacer {
 
         private long pauseNs(Piece piece) {
             double least = rank == Rank.DRAIN ? Math.min(piece.cellsPerSecond, LEAST_DRAIN_RATE) : 0;
-            double rate = Math.max(least, piece.cellsPerSecond / Math.min(strain, mostSlowdown()));
+            double sure = rank == Rank.MEND ? Math.min(piece.cellsPerSecond, SURE_MENDING_RATE) : piece.cellsPerSecond;
+            double most = isInStorm() ? sure : piece.cellsPerSecond;
+            double rate = Math.max(least, Math.max(sure / mostSlowdown(), most / strain));
             return (long) (piece.cells / rate * SECOND);
         }
 

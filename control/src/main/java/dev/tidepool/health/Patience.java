@@ -29,6 +29,11 @@ final class Patience {
         return waitFor(node).ns();
     }
 
+    /** The inquiry pings the node too, and so makes up the rest of the wait. */
+    long beforeInquiry(int node) {
+        return Math.max(times.patienceNs(Timeouts.SILENT_NS), forNode(node) - Timeouts.SILENT_NS);
+    }
+
     /** Going by the answers of all subjects together. */
     long forAny() {
         return overall.ns();

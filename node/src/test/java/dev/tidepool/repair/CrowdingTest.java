@@ -68,12 +68,7 @@ class CrowdingTest {
         assertThat(crowd.pool.census().swapped()).isGreaterThan(2_000);
         assertThat(course.busy().unanswered()).isZero();
         assertThat(course.busy().longerNs()).isLessThan(SECOND / 4);
-        KnownBug.expect(
-                "storm-repair-slows-clients",
-                "the clients' wait",
-                () -> assertThat(course.busy().longerNs())
-                        .as("the clients' wait")
-                        .isLessThan(8 * course.calm().longerNs()));
+        assertThat(course.busy().longerNs()).isLessThan(8 * course.calm().longerNs());
     }
 
     @ParameterizedTest

@@ -494,7 +494,7 @@ class OverloadTest {
     private List<Ended> lightWritesWhileNodesMend() {
         var crowd = new Crowd(22, 1);
         starve(crowd, 200);
-        crowd.dispatchers.forEach(dispatcher -> dispatcher.blameCallersWhile(() -> true, () -> false));
+        crowd.dispatchers.forEach(dispatcher -> dispatcher.blameCallersWhile(() -> true, () -> true));
         List<Ended> writes = crowd.stream(0, 20_000, 400, crowd::anyClient, crowd::anyCell, this::put);
         crowd.run();
         return writes;

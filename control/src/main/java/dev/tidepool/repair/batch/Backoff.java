@@ -21,7 +21,7 @@ final class Backoff {
     /** One miss may be a lost packet. */
     private static final int MISSES_TO_GIVE_UP = 2;
 
-    private long lastTookNs;
+    long lastTookNs;
     private long pauseNs;
     private long silentNs;
     private int misses;

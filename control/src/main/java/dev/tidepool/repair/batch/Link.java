@@ -3,6 +3,7 @@ package dev.tidepool.repair.batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.ArrayDeque;
@@ -92,8 +93,19 @@ final class Link {
     }
 
     /** A dead or slow member holds up no cell whose quorum has answered. */
-    boolean holdsUpACell() {
-        return awaited != null && awaited.entries.stream().anyMatch(entry -> entry.call.isAwaited());
+    boolean holdsUpACell(boolean onlyUrgent) {
+        return awaited != null
+                && awaited.entries.stream()
+                        .anyMatch(entry -> entry.call.isAwaited() && (entry.call.urgent || !onlyUrgent));
+    }
+
+    boolean hasUrgentSteps() {
+        return !urgent.isEmpty();
+    }
+
+    boolean isLate() {
+        return backoff.lastTookNs >= Timeouts.PROMPT_NS
+                || (awaited != null && scheduler.nowNs() - awaited.sentNs >= Timeouts.PROMPT_NS);
     }
 
     boolean hasGivenUp() {

@@ -162,6 +162,12 @@ public final class Links {
         return link != null && (!link.hasRoom(false) || link.isSlow());
     }
 
+    /** Whether the node's last or present batch has taken longer than a prompt answer. */
+    public boolean isLate(int node) {
+        Link link = byNode.get(node);
+        return link != null && link.isLate();
+    }
+
     /** Whether the node is slow, but does answer. */
     public boolean isRested(int node) {
         return isSlow(node) && !isOutOfReach(node);
@@ -244,7 +250,8 @@ public final class Links {
         if (hasTheRestToSend && awaited.contains(link) && link.send()) {
             return;
         }
-        awaited.removeIf(each -> each == link || !each.holdsUpACell());
+        boolean urgentStepsWait = ready.stream().anyMatch(Link::hasUrgentSteps);
+        awaited.removeIf(each -> each == link || !each.holdsUpACell(urgentStepsWait));
         if (!sending && grace == null && !awaited.isEmpty() && awaited.size() <= sent / 2) {
             grace = scheduler.after(GRACE * (scheduler.nowNs() - sentNs), () -> {
                 awaited.clear();

@@ -48,7 +48,7 @@ public final class RivalSwaps {
     /**
      * Returns whether this node is to leave the slot after the state alone for a moment. Each such answer is counted.
      *
-     * @param turns how long a silent rival is awaited, in seconds. Drivers differ in that, or all would come back at once
+     * @param turns how long a silent rival is awaited, in seconds
      */
     public boolean giveWay(CellState state, int turns) {
         Bid bid = highest.get(state.cell());

@@ -11,6 +11,7 @@ import dev.tidepool.rpc.RpcTimes;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,8 @@ public final class StandIn {
     /** While a rack or zone returns, its nodes are late and swaps with them are slow. */
     private static final int SLOWER_AMID_RETURNS = 4;
 
+    private static final long FULL_CORE_NS = 100 * Scheduler.MS;
+
     /** About 3 MB. Cells past it are left for another pass over the table to find. */
     private static final int MAX_CELLS = 32_768;
 
@@ -35,6 +38,7 @@ public final class StandIn {
     private final Health health;
     private final RosterView roster;
     private final RepairQueue queue;
+    private final IntPredicate isLate;
     private final LongMap<Wait> waits = new LongMap<>();
 
     /** The same in order of arrival, among some that are forgotten. */
@@ -57,6 +61,9 @@ public final class StandIn {
         /** Its driver may be the next to die, and on busy cores that is known only seconds later. */
         boolean isDying;
 
+        /** Of a dying cell. */
+        List<Integer> standInsAhead = List.of();
+
         int turn;
         long waitedNs;
         boolean forgotten;
@@ -67,7 +74,8 @@ public final class StandIn {
         }
     }
 
-    public StandIn(Scheduler scheduler, Health health, RosterView roster, RepairQueue queue) {
+    public StandIn(Scheduler scheduler, Health health, RosterView roster, RepairQueue queue, IntPredicate isLate) {
+        this.isLate = isLate;
         this.scheduler = scheduler;
         this.health = health;
         this.roster = roster;
@@ -106,6 +114,7 @@ public final class StandIn {
         wait.needed = need.endangered() ? needs.answering() : List.of();
         wait.isDying = need.atRisk() && needs.canReplaceTheDead();
 
+        wait.standInsAhead = wait.isDying && turn > 1 ? needs.standInsAheadOf(self) : List.of();
         boolean due = isDue(wait, turn, isPressing(wait), health.patienceNs());
         wait.need = due ? null : need;
         if (!due && !checkDue) {
@@ -173,11 +182,16 @@ public final class StandIn {
         }
     }
 
-    private static boolean isDue(Wait wait, int turn, boolean pressing, long patienceNs) {
+    private boolean isDue(Wait wait, int turn, boolean pressing, long patienceNs) {
         long turnNs = wait.isDying || pressing
                 ? DetectTimes.STAND_IN_TURN_NS
                 : Math.max(DetectTimes.STAND_IN_TURN_NS, patienceNs);
-        long dueNs = turn * turnNs - (wait.isDying ? turnNs / 2 : 0);
+        long dueNs = turn * turnNs;
+        if (wait.isDying && turn > 0) {
+            // A swap takes a stand-in on a full core several times as long, so the others go before it.
+            long passed = wait.standInsAhead.stream().filter(isLate::test).count();
+            dueNs = (turn - passed + (health.load().lateNs() >= FULL_CORE_NS ? 1 : 0)) * turnNs - turnNs / 2;
+        }
         if (wait.isDying && turn < wait.turn) {
             // All who move up in the line would otherwise begin at once, and spoil each other's ballots.
             wait.waitedNs = 0;

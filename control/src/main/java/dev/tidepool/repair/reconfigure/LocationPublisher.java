@@ -74,7 +74,7 @@ public final class LocationPublisher implements Replicas.Listener {
         this.cluster = cluster;
         this.store = store;
         store.remove(Table.NODE, ALL_WRITTEN_ROW);
-        store.scan(Table.NODE, 0, Integer.MAX_VALUE, (cell, row) -> {
+        replicas.scan(Table.NODE, 0, Integer.MAX_VALUE, (cell, row) -> {
             if (isCell(cell)) {
                 scheduler.soon(() -> resume(cell));
             }

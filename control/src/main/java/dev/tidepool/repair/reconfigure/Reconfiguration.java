@@ -127,7 +127,7 @@ final class Reconfiguration {
                 ? Ballot.TOP_LIGHT
                 : new Ballot(MAX_BALLOTS * Math.max(0, plan.asked().size() - 1L), 0);
         Ballot left = driver.promised(state);
-        prepare(left.outranks(least) && !left.isUrgent() ? left : least);
+        prepare(left.outranks(least) && (isDying || !left.isUrgent()) ? left : least);
     }
 
     /** A fault ends this swap alone. One in what follows its end is no longer the cell's. */
@@ -191,10 +191,14 @@ final class Reconfiguration {
         }
     }
 
-    /** The cell has lost another member, and needs another plan. Votes that are under way are worth waiting for. */
-    void endUnlessVoting() {
-        if (phase != null && phase.round.phase() != Round.Phase.ACCEPTING) {
+    /** The cell has lost another member. Unless this swap is being voted for or gives two seats, a new one does better. */
+    void hurryOrEnd() {
+        if (isDying) {
+            hasNoSlack = true;
+        } else if (phase != null && phase.round.phase() != Round.Phase.ACCEPTING) {
             end(null);
+        } else {
+            askTheOthers();
         }
     }
 
@@ -319,9 +323,9 @@ final class Reconfiguration {
         }
     }
 
-    /** The driver knows how to give way to a promote. But that has had a phase to end, so a dying cell outbids it once. */
+    /** The driver knows how to give way to a promote. But that has had a phase to end, and a dying cell cannot wait. */
     private void tryAgain(Ballot rival) {
-        if (ballots == MAX_BALLOTS || (rival.isUrgent() && (!isDying || ballots > 1))) {
+        if (isDying ? ballots >= 2 * MAX_BALLOTS : ballots >= MAX_BALLOTS || rival.isUrgent()) {
             leaveToDriver();
         } else {
             prepare(rival);

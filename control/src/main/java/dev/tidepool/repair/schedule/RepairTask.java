@@ -12,7 +12,7 @@ public enum RepairTask {
     /** One more loss would stop the cell. */
     MEND_NO_SLACK(Rank.NO_SLACK, 4_000),
     MEND_TWO(Rank.LITTLE_SLACK, 1_280),
-    MEND_ONE(Rank.MEND, 1_280),
+    MEND_ONE(Rank.MEND, 5_120),
     /** This node has voted for a swap that is still undecided, and does more harm the older it gets. */
     FINISH(Rank.NO_SLACK, 1_280),
     DRAIN(Rank.DRAIN, 500),

@@ -34,7 +34,7 @@ class ReplicaScannerTest {
         var waves = new WaveGauge(pool.clock);
         var queue = new RepairQueue(pool.clock, RepairSettings.DEFAULT);
         var cluster = new ClusterViewTracker(node.roster(), node.health(), replicas, pool.clock);
-        var standIn = new StandIn(pool.clock, node.health(), node.roster().view(), queue);
+        var standIn = new StandIn(pool.clock, node.health(), node.roster().view(), queue, late -> false);
         var pacer = new Pacer(pool.clock, new SplittableRandom(1), node.health().load(), waves);
         var selector = new TaskSelector(replicas, cluster, queue, standIn, pacer);
 

@@ -33,7 +33,7 @@ class StandInTest {
         pool.within(30 * SECOND, () -> node.health().patienceNs() > 4 * SECOND);
         var queue = new RepairQueue(pool.clock, RepairSettings.DEFAULT);
         queue.add(RepairTask.MEND_NO_SLACK, state.cell() + 1);
-        var standIn = new StandIn(pool.clock, node.health(), node.roster().view(), queue);
+        var standIn = new StandIn(pool.clock, node.health(), node.roster().view(), queue, late -> false);
 
         assertThat(standIn.isTurn(state.cell(), needs, next)).isFalse();
         pool.clock.runFor(2_100 * MS);
@@ -55,7 +55,7 @@ class StandInTest {
                 .orElseThrow();
         var node = pool.at(later).node();
         var queue = new RepairQueue(pool.clock, RepairSettings.DEFAULT);
-        var standIn = new StandIn(pool.clock, node.health(), node.roster().view(), queue);
+        var standIn = new StandIn(pool.clock, node.health(), node.roster().view(), queue, late -> false);
         for (int other = 1; other <= 50_000; other++) {
             standIn.isTurn(state.cell() + other, drain, later);
         }

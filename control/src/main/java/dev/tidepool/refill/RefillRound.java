@@ -63,6 +63,7 @@ final class RefillRound {
     private int requests;
     private int looks;
     private boolean over;
+    private boolean insists;
     private int open;
     private int refilled;
     private final long beganNs;
@@ -95,7 +96,9 @@ final class RefillRound {
         beganNs = surveyedNs = newestAnsweredNs = progressNs = rpc.scheduler().nowNs();
     }
 
-    void start(List<Integer> nodes, Runnable whenDone) {
+    /** After a round that has gained nothing it does not insist, since the cells that are left may wait for an operator. */
+    void start(List<Integer> nodes, boolean insisting, Runnable whenDone) {
+        insists = insisting;
         done = whenDone;
         nodes.forEach(node -> wake(node).surveying = true);
         lookLater();
@@ -127,7 +130,7 @@ final class RefillRound {
     }
 
     private void noteIfAwaitsTrust(Vacancy vacancy) {
-        if (vacancy.awaitsTrust()) {
+        if (insists && vacancy.awaitsTrust()) {
             awaitingTrust.add(vacancy);
         }
     }
@@ -137,7 +140,7 @@ final class RefillRound {
         long nowNs = rpc.scheduler().nowNs();
         if (open > 0 && !isGaining() && nowNs - surveyedNs > times.patienceNs(Timeouts.USUAL_NS)) {
             surveyedNs = nowNs + (nowNs - beganNs) / 4;
-            partners.values().forEach(partner -> partner.outdated = true);
+            partners.values().forEach(partner -> partner.outdated |= insists);
             int left = 4 * MAX_CELLS; // More are no stragglers, but signs of a cut.
             for (var each = vacancies.values().iterator(); each.hasNext() && left > 0; ) {
                 Vacancy vacancy = each.next();
@@ -170,7 +173,8 @@ final class RefillRound {
     void surveyAgain(int node) {
         Partner partner = partners.get(node);
         if (partner != null && open > 0) {
-            partner.outdated = true;
+            wake(node).outdated = true;
+            rpc.scheduler().soon(this::goOn);
         }
     }
 

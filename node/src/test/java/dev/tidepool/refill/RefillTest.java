@@ -32,6 +32,7 @@ import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.MethodCode;
+import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.store.Table;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
@@ -149,6 +150,33 @@ class RefillTest {
         pool.clock.runFor(5 * SECOND);
         IntStream.range(3, 6).forEach(index -> pool.kill(pool.id(index)));
         assertAllHold("kept");
+    }
+
+    /** It tells them once that it refills, and once that it has. */
+    @Test
+    void noNodePassesTheNewsOfAWipeOn() {
+        pool = new Pool(1, 60, 6, 1, 200);
+        int wiped = pool.id(10);
+        List<Integer> others = first(60).stream().filter(node -> node != wiped).toList();
+        long before = rosterNewsAt(others);
+
+        wipeInTurn(List.of(wiped));
+        pool.clock.runFor(3 * SECOND);
+
+        assertThat(rosterNewsAt(others) - before).isLessThan(3L * others.size());
+        int incarnation = pool.at(wiped).node().replicas().trust().incarnation();
+        assertThat(others)
+                .map(node -> pool.at(node).node().health())
+                .allMatch(seen -> seen.incarnation(wiped) == incarnation
+                        && !seen.standings(wiped).refilling());
+    }
+
+    private long rosterNewsAt(List<Integer> nodes) {
+        return nodes.stream()
+                .flatMap(node -> pool.at(node).node().requestCounts().stream())
+                .filter(count -> count.method().equals("roster.news"))
+                .mapToLong(RequestCount::received)
+                .sum();
     }
 
     @Test

@@ -113,6 +113,7 @@ class NoRenewalTest extends DiskStories {
             pool.startEmpty(node);
             pool.becomesWholeWithin(10 * SECOND);
         }
+        pool.clock.runFor(2 * SECOND); // A disk that no witness has heard yet stays a suspect, and is renewed.
         members.subList(2, 6).forEach(pool::losePower);
         members.subList(2, 6).forEach(pool::start);
         pool.becomesWholeWithin(20 * SECOND);

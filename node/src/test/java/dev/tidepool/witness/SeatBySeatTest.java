@@ -6,12 +6,16 @@ import static dev.tidepool.inspect.InspectTest.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.driver.Route;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.testing.KnownBug;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** A rebooted node's seat stops being suspect once it has caught up in its own cell, and no sooner. */
@@ -71,6 +75,33 @@ class SeatBySeatTest extends RejoinStories {
                         200 * MS))
                 .isFalse();
         assertThat(hasDrawnItsBoot(node("A"))).isTrue();
+    }
+
+    /** B and C are wiped, and do not refill. A is far from all, and has more questions than one request takes. */
+    @Test
+    void theCellsThatLackTwoMembersCountFirst() {
+        pool = new Pool(1, 9, 9, 1, 4_500);
+        stopRepair();
+        name();
+        nodes("BC").forEach(pool::startEmpty);
+        pool.clock.runFor(3 * SECOND);
+        Map<Boolean, List<Route>> byWeakness = pool.routes.stream()
+                .filter(route -> route.location().nodes().contains(node("A")))
+                .collect(Collectors.partitioningBy(
+                        route -> route.location().nodes().containsAll(nodes("BC"))));
+        pool.network.distance(node("A"), 100 * MS);
+        pool.losePower(node("A"));
+        pool.start(node("A"));
+        Replicas own = replicas("A");
+        Predicate<Route> counts = route ->
+                own.standing(Objects.requireNonNull(own.row(route.cell()))).isProven();
+
+        assertThat(pool.clock.runUntil(() -> byWeakness.get(true).stream().allMatch(counts), 10 * SECOND))
+                .isTrue();
+
+        assertThat(byWeakness.get(false))
+                .filteredOn(counts.negate())
+                .hasSizeGreaterThan(byWeakness.get(false).size() / 2);
     }
 
     private void rebootFiveMembers() {

@@ -87,25 +87,23 @@ public final class HeadStart {
 
     private void lowerAll() throws IOException {
         for (int thread : ThreadPriorities.names().keySet()) {
-            int before = usual.getOrDefault(thread, 0);
-            if (ThreadPriorities.of(thread) == before + nice) {
-                ThreadPriorities.set(thread, before);
+            if (ThreadPriorities.of(thread) == nice) {
+                ThreadPriorities.set(thread, usual.getOrDefault(thread, 0));
             }
         }
         usual.clear();
     }
 
-    /** The compiler stays behind the loop, or it would take as much of the cores for code that runs only once. */
+    /** A raise can be undone: by the JVM just after it has made the thread, or by a loop after a wave. */
     private boolean raiseAll() throws IOException {
         boolean raised = false;
         for (Map.Entry<Integer, String> thread : ThreadPriorities.names().entrySet()) {
             int now = ThreadPriorities.of(thread.getKey());
-            Integer known = usual.get(thread.getKey());
-            // A raise can be undone: by the JVM just after it has made the thread, or by a loop after a wave.
-            if ((known == null || now != known + nice) && !thread.getValue().startsWith("tidepool-warm")) {
-                int before = Math.max(0, now); // It may have inherited the raise.
-                usual.put(thread.getKey(), before);
-                raised |= now <= before + nice || ThreadPriorities.set(thread.getKey(), before + nice);
+            boolean givesWay =
+                    now >= ThreadPriorities.COMPILER_NICE || thread.getValue().startsWith("tidepool-warm");
+            if (now > nice && !givesWay) {
+                usual.put(thread.getKey(), now);
+                raised |= ThreadPriorities.set(thread.getKey(), nice);
             }
         }
         return raised;

@@ -18,7 +18,7 @@ public final class ThreadPriorities {
     private static final int PRIO_PROCESS = 0;
 
     /** Not the lowest, as a compiler can hold a lock that the node needs. */
-    private static final int COMPILER_NICE = 10;
+    public static final int COMPILER_NICE = 10;
 
     private ThreadPriorities() {}
 

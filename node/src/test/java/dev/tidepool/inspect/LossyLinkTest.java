@@ -41,6 +41,19 @@ class LossyLinkTest {
                 () -> assertThat(atFirstLook).as("the first look").containsExactly("The link is lossy: n4."));
     }
 
+    /** It loses 12% of its round trips, and the limit is 10. The case above shows the same on one seed in forty. */
+    @Test
+    void aLinkJustOverTheLimitIsNamedAtEveryLook() {
+        pool.network.lossAround(node -> node == pool.id(4), 0.06);
+        pool.clock.runFor(60 * SECOND);
+        KnownBug.expect("lossy-link-flickers", "a look", () -> {
+            for (int look = 0; look < 20; look++) {
+                assertThat(titles()).as("a look").containsExactly("The link is lossy: n4.");
+                pool.clock.runFor(5 * SECOND);
+            }
+        });
+    }
+
     @Test
     void aRacksBadUplinkShowsInAllItsNodes() {
         pool.network.lossAround(pool.idsIn(1)::contains, 0.2);

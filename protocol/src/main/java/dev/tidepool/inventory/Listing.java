@@ -244,7 +244,8 @@ final class Listing {
             thorough |= !changed;
             search();
         } else if (!sound) {
-            doubt = everyVote ? MEMBERS_MISSING : VolumePage.TOO_MANY_SILENT;
+            boolean unsettled = changed || stale || !ended.late().isEmpty();
+            doubt = everyVote ? MEMBERS_MISSING : unsettled ? VolumePage.STILL_AT_WORK : VolumePage.TOO_MANY_SILENT;
             readPage(ended);
         } else if (ended.uncheckedShards().isEmpty()) {
             BoundedWork.over(

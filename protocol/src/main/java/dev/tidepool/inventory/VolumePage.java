@@ -26,6 +26,9 @@ public record VolumePage(
     static final String TOO_MANY_SILENT =
             "too many nodes are silent or have lost their disks; `tidepool status` says what to do";
 
+    /** The doubt of a page that ran out of time. The nodes keep their work, so another try goes on from there. */
+    public static final String STILL_AT_WORK = "the nodes were still searching when the time ran out; try again";
+
     public static final VolumePage UNANSWERED = new VolumePage(List.of(), null, false);
 
     public VolumePage(List<Volume> volumes, @Nullable String next, boolean complete) {

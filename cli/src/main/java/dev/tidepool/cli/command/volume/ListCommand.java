@@ -28,6 +28,9 @@ import picocli.CommandLine.Option;
             "Exits with 5 if a volume did not answer, or if one may be missing because its nodes are silent or have lost their disks."
         })
 public final class ListCommand extends ClusterCommand {
+    /** Of 5 to 10 s each. */
+    private static final int MOST_TRIES = 12;
+
     @Option(names = "--prefix", paramLabel = "TEXT", description = "Only names that start with this.")
     private String prefix = "";
 
@@ -58,7 +61,7 @@ public final class ListCommand extends ClusterCommand {
         String next = after;
         try (TidepoolClient client = cluster.client()) {
             do {
-                next = print(client.inventory().list(query.startingAfter(next)).join());
+                next = print(fetch(client, query.startingAfter(next)));
             } while (next != null && limit == null && !sweeps);
             if (count == 0 && server != null && doubt == null && !isKnown(client, server)) {
                 throw new BadInputException("there is no storage server named " + server);
@@ -76,6 +79,16 @@ public final class ListCommand extends ClusterCommand {
             console.note("volumes may be missing: " + doubt);
         }
         return doubt == null && allRead ? Exit.OK : Exit.UNHEALTHY;
+    }
+
+    /** Large nodes that have just started can need longer than one search lasts. */
+    private VolumePage fetch(TidepoolClient client, VolumeQuery query) {
+        VolumePage page = client.inventory().list(query).join();
+        for (int tries = 1; tries < MOST_TRIES && VolumePage.STILL_AT_WORK.equals(page.doubt()); tries++) {
+            console.note("the nodes are still searching");
+            page = client.inventory().list(query).join();
+        }
+        return page;
     }
 
     /** Returns where the next page starts. */

@@ -72,7 +72,8 @@ Half of the start is picocli, Jackson, protobuf's descriptors and Netty, at abou
 | 4 MiB, those flags, no mapper of Jackson's, and libraries that start on other threads | 0.41 | 82 | 44 |
 | **and no rehearsal of HTTP/2 before it serves** | 0.34 to 0.38 | 83 | 44 |
 
-The mapper was 650 classes, and 0.1 s. It and the threads were not timed apart. With 10,000 volumes the first and last rows were 0.63 and 0.41 s, and 106 and 92 MiB.
+The mapper was 650 classes, and 0.1 s. It and the threads were not timed apart. With 100 volumes and five starts in turns, the first and last rows were 0.58 and 0.35 s, and 99 and 82 MiB. The first burst of 100 promotes took 26 and 22 ms.
+With 10,000 volumes the first and last rows were 0.63 and 0.41 s, and 106 and 92 MiB.
 
 **Both aims are still missed,** unless only private memory counts. The archive of classes takes 35 MiB and the JVM's own library 13, before the heap's 14 and 5 of compiled code.
 Of the time, the launcher and the JVM take 0.08 s, picocli 0.12, the client 0.06, the socket 0.04 and the first request 0.04. What is left to cut is picocli, Netty and protobuf themselves, which would take a second parser and a second HTTP server.

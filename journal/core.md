@@ -41,6 +41,10 @@ Of 119,000 lines then, 62,700 were statements and declarations. The rest were 16
 
 The gateway's limits, the clocks, the guards of folders and the reading of CSV files looked long. Each rule there has a test and a failure behind it, and no library has them. So thousands of lines will come only from giving up a mechanism or a promise.
 
+A second search, when the feed had added 2,000 lines, read the gateway's API, the agent, the client's front and the commands for volumes, nodes and credentials. It was to pay for the feed, and saved under 100 lines.
+HTTP and gRPC already share one path from the parsed message on, and the agent serves that same class. The commands go through the Java client, and share only their options' shapes. No method was unused.
+The feed replaces no older mechanism. `follow` is pushed to 40,000 servers, which could not each poll the nodes, and one volume's history needs files and callers.
+
 ## Mechanisms that could go
 
 At 118,200 lines, the shipped Java is about 10,200 over its limit of 108,000. These are ranked by how little a user would lose for the lines. The lines are those of each mechanism's own files. Its hooks elsewhere would add some, and a replacement would take some back. None was tried.
@@ -52,7 +56,7 @@ At 118,200 lines, the shipped Java is about 10,200 over its limit of 108,000. Th
 | 3 | `up` and `down`, as a script | 900 | 3,550 | Nothing if the script is as good, and then the lines have only changed language |
 | 4 | `rollout`, which restarts a fleet by itself | 1,700 | 5,250 | They would loop over nodes with their own tools, and lose its checks of traffic and its way back. The turn to stop stays |
 | 5 | Advice and `explain` | 800 | 6,050 | The sentences that say what to do. Counts, alerts and runbooks stay |
-| 6 | Nodes' logbooks, `log` and `history` | 800 | 6,850 | A volume's past, unless the [fleet's feed](fleet-feed.md) replaces them |
+| 6 | Nodes' logbooks, `log` and `history` | 800 | 6,850 | A volume's callers, and its past before the nodes' last start. The [fleet's history](fleet-feed.md) has the rest |
 | 7 | `what-if` | 500 | 7,350 | The forecast before a rack or a server is stopped |
 | 8 | Warm-ups and rehearsals | 1,300 | 8,650 | The first failover after a start would run on cold code |
 | 9 | Recovery from servers' own claims | 1,100 | 9,750 | A cell that is lost would come back only from a backup, whose epochs may be old |
@@ -62,7 +66,7 @@ At 118,200 lines, the shipped Java is about 10,200 over its limit of 108,000. Th
 
 So the limit takes the first nine and a little more, and most of those are features. The one large cut that costs no feature is to ship **the supervisor (about 9,000 lines and its commands)** as a program of its own, on the Java client. That makes a node's jar smaller, and the project no smaller.
 
-We advise 1 and 2 in the next release, 6 together with the feed, and then 4. We advise against 9, 11 and 12.
+We advise 1 and 2 in the next release, and then 4. We advise against 9, 11 and 12.
 
 Three ideas that looked repeated were read again. The turn to stop and the turn to recover already share `Turnstile`. The five classes about time each hold another promise. Pauses mostly go through `RetryPauses`, and the four that do not take a line each.
 The audits of the catalog (`CatalogAudit`, `CatalogCheck`, `ShardAudit`, `ListedSeats`) ask different questions, though `CatalogCheck` and `ShardAudit` both seek a holder for each listed cell. The first remembers its holders, which keeps lists cheap. Giving both one search might save 100 lines, and was not tried.

@@ -27,8 +27,8 @@ Four votes are not taken for a decision, as they may be of different ballots, or
 
 A creation that lost the race for its name has installed a cell too. So a creation is shown only if the read found that cell, or a request has changed it or tried to.
 
-On the promote's path, `ChangeNotes` only queues an object. Once a second, and after a storm unless 8,192 notes wait, `Logbook` hands them to a thread that makes the text and writes it.
-Nodes of the warm-up drill keep 16 notes that nobody takes, so that the compiled code is a real node's. Each line has a checksum, since a torn `s123` would read as the server `s1`.
+On the promote's path, `ChangeNotes` only queued an object, and [now copies a few bytes](fleet-feed.md#where-changes-are-kept). Once a second, and after a storm unless 8,192 notes wait, `Logbook` hands them to a thread that makes the text and writes it.
+Each line has a checksum, since a torn `s123` would read as the server `s1`.
 
 ## Actions
 
@@ -65,7 +65,7 @@ The promotes' median p99 did not move. Three runs of one seed cannot rule out a 
 
 Creating was slower in every pair, and its median by 16%. We take the writing thread for the cause, since seven members write a line for each creation and only a storm holds them back. It was not profiled.
 
-Nothing was changed. If a profile of a wave shows a cost, look first at what the notes keep alive: each vote's note points at a `Responder`, which the collector must copy until the storm ends.
+Nothing was changed then.
 
 ## Limits
 

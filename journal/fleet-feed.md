@@ -82,7 +82,8 @@ So a zone's 1.3 million promotes and as many attaches take one reader 40 to 80 s
 
 The median is 1 to 4 ms higher with a reader, and the p99 shows nothing above the noise. The reader kept up between the waves. Holding it back for a whole storm would cost it 5 s or more, and was not tried.
 
-**In the simulator,** the level `callers` has a reader that rests, loses pages and restarts. Its judge holds each record, and each claim to be current, against what the cells decided. One seed of `full_size`, with 2,800 nodes, two deaths and a silent rack, showed 10,500 records and no gap.
+**In the simulator,** the level `callers` has a reader that rests, loses pages and restarts. Its judge holds each record, and each claim to be current, against what the cells decided. It catches two planted bugs within 30 seeds. A third, in which any answer settles a hint, it did not catch in four minutes, so `FeedTest` stages that.
+One seed of `full_size`, with 2,800 nodes, two deaths and a silent rack, showed 10,500 records and no gap.
 
 **From the manual alone,** a model that had written none of this ran a control plane in Python on 12 real nodes. Two tenants made 11,556 changes through a rack's death, pauses of three and six nodes, a wipe, rolling kills and a kill of all nodes.
 Every record ended right, with no leak, no step back and no false `current`. It found one flaw: the list's summary counted deleted volumes in its share of the fleet.

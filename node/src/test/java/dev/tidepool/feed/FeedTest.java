@@ -77,17 +77,18 @@ class FeedTest {
     }
 
     @Test
-    void aVoteThatIsCompletedLateIsShownThoughItsLastVoterLosesItsNotes() {
+    void aVoteThatIsCompletedLateIsShownThoughItsLastVoterDies() {
         var reader = new Reader(pool, "");
-        List<Integer> members = pool.members(0);
+        pool.change(new RosterChange().stopRepair(true));
+        List<Integer> voters =
+                pool.members(0).stream().filter(node -> node != pool.id(0)).toList();
         Accept accept = promoteOfV0();
-        members.subList(0, 3).forEach(node -> pool.ask(node, Consensus.ACCEPT, accept));
-        pool.network.isolate(members.subList(0, 3)::contains);
-        pool.clock.runFor(SECOND);
+        voters.subList(0, 3).forEach(node -> pool.ask(node, Consensus.ACCEPT, accept));
+        pool.network.cut(voters.subList(0, 3)::contains, pool.running::containsKey);
+        assertThat(reader.next(3 * SECOND).changes()).isEmpty();
         pool.network.heal();
-        pool.ask(members.get(3), Consensus.ACCEPT, accept);
-        pool.kill(members.get(3));
-        pool.start(members.get(3));
+        pool.ask(voters.get(3), Consensus.ACCEPT, accept);
+        pool.kill(voters.get(3));
 
         reader.restart();
         assertThat(reader.catchUp()).containsExactly(V0_ALONE);

@@ -43,7 +43,11 @@ final class Reader {
     }
 
     FeedPage next() {
-        FeedPage page = pool.await(done -> feed.next(prefix, place, 10 * SECOND, done));
+        return next(10 * SECOND);
+    }
+
+    FeedPage next(long timeoutNs) {
+        FeedPage page = pool.await(done -> feed.next(prefix, place, timeoutNs, done));
         place = page.next();
         shown.addAll(page.changes());
         gaps += page.gap() ? 1 : 0;

@@ -209,7 +209,7 @@ final class Judge {
             outageNewsUntilNs = nowNs + HealthTimes.SETTLE_NS;
         }
         // The storm of an outage, and the flood of news at its end, silence the slowest machines of the other racks.
-        boolean amidOutage = outageNewsUntilNs - nowNs > 0;
+        boolean amidOutage = outageNewsUntilNs - nowNs > 0 || rejoining();
         holdsExpected = false;
         failures.forEach((id, failure) -> {
             if (failure.isInOutage()) {

@@ -170,7 +170,7 @@ class HealthTest {
         cluster.clock.runFor(2 * SECOND);
         pauseFor(cluster.node(3), 5 * SECOND);
         cluster.clock.runFor(20 * SECOND);
-        cluster.clock.after(SECOND, cluster.network::heal);
+        cluster.network.heal();
         pauseFor(cluster.node(6), 5 * SECOND);
 
         assertSoon(cluster.running(), UP, 8 * SECOND);

@@ -188,9 +188,10 @@ public final class StandIn {
                 : Math.max(DetectTimes.STAND_IN_TURN_NS, patienceNs);
         long dueNs = turn * turnNs;
         if (wait.isDying && turn > 0) {
-            // A swap takes a stand-in on a full core several times as long, so the others go before it.
+            // A swap takes a stand-in on a full core several times as long, so the others go before it. They may not
+            // know that it is late, so it waits only half a turn.
             long passed = wait.standInsAhead.stream().filter(isLate::test).count();
-            dueNs = (turn - passed + (health.load().lateNs() >= FULL_CORE_NS ? 1 : 0)) * turnNs - turnNs / 2;
+            dueNs = (turn - passed) * turnNs - (health.load().lateNs() >= FULL_CORE_NS ? 0 : turnNs / 2);
         }
         if (wait.isDying && turn < wait.turn) {
             // All who move up in the line would otherwise begin at once, and spoil each other's ballots.

@@ -20,7 +20,7 @@ play() {
 single=kill,term,reboot,pause,freeze,nospace,mtu,agentkill,agentpause,clientkill,isolate,members,thin,partial,dup,slow,drain
 play overlapping LOOP=1 LANES=2 PACE=12 "$run" load.py 180 "$seed" all
 play single LOOP=1 LANES=1 GAP=2 PACE=16 STRICT=1 "$run" load.py 150 "$seed" "$single"
-play disks LOOP=1 LANES=2 GAP=3 PACE=16 "$run" load.py 120 "$seed" clone,clone,clone,rollback,wipe3,retire,allreboot,stale,stale,partial,client
+play disks LOOP=1 LANES=1 GAP=1 PACE=40 BARS=0 REVOKE=0 "$run" load.py 150 "$seed" clone,clone,rollback,wipe3,wipe3,retire,stale,partial
 play flood PROXY=0 COLD=2000 LANES=1 PACE=16 STRICT=1 BARS=0 REVOKE=0 "$run" load.py 45 "$seed" flood
 play ragged PROXY=0 "$run" ragged.py 18 "$seed"
 play edges PROXY=0 JUDGE=0 "$run" edges.py

@@ -849,7 +849,7 @@ async def fault(kind):
 
 
 FILL = "for n in 256M 64M 16M 4M 1M 64K 4K; do while fallocate -o $(stat -c %s @/filler || echo 0) -l $n @/filler; do :; done; done 2>/dev/null"
-ALL = "kill kill term reboot reboot wipe rollback rollback zonekill zonereboot pause pause agentkill agentpause clientkill clientpause isolate isolate zonecut members partial client loss delay dup slow burst drain add thin mtu freeze nospace clone stale".split()
+ALL = "kill kill term reboot reboot wipe rollback rollback zonekill zonereboot pause pause agentkill agentpause clientkill clientpause isolate isolate zonecut members partial client loss delay dup slow burst drain add thin mtu freeze nospace clone stale allreboot".split()
 
 
 async def lane():

@@ -437,8 +437,9 @@ public final class Supervisor implements Closeable {
         // A host only asks, and nobody else can read the answer, so its note need not be fresh.
         if (letter.note() instanceof Note.Where || letter.fresh()) {
             if (letter.note() instanceof Note.Pulse || letter.note() instanceof Note.Kept) {
-                heartbeats.offer(letter);
-                run(() -> {});
+                if (heartbeats.offer(letter)) {
+                    run(() -> {});
+                }
             } else if (roomForNotes.tryAcquire()) { // If this thread waited, the kernel would drop heartbeats too.
                 run(() -> {
                     roomForNotes.release();

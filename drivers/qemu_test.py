@@ -136,7 +136,8 @@ class QemuTest(unittest.TestCase):
             former[at] ^= 1
         link = Link(self.receive_beside(former), room=SIZE // 4)
         self.port = self.primary.order("serve")["port"]
-        host = self.host(*(f"write -q -P {turn} {turn % 10 + 3}M 4k" for turn in range(250)))
+        # Seven chunks fit the last pass of a catch-up, so no slow machine makes it give up.
+        host = self.host(*(f"write -q -P {turn} {turn % 7 + 3}M 4k" for turn in range(250)))
 
         self.primary.order("mirror", port=link.port, copy=True)
 

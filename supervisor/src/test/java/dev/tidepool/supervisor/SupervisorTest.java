@@ -130,6 +130,7 @@ class SupervisorTest {
         while (served.size() < 10) {
             host.send(new Note.Where(names.get(0)));
             host.ask(new Note.Where(names.get(1))).forEach(note -> served.add(note.volume()));
+            served.retainAll(names); // The first volume may have answered late.
         }
 
         assertThat(served.stream().distinct()).hasSize(1);

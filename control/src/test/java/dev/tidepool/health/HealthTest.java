@@ -22,7 +22,9 @@ import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three zones of four racks, each with two machines of three nodes. */
 @ParameterizedClass
@@ -163,14 +165,15 @@ class HealthTest {
     }
 
     /** On a fleet these were slow machines, which the storm or the news of the return had swamped. */
-    @Test
-    void aNodeThatFallsSilentForSecondsAsAZoneGoesOrReturnsKeepsItsSeats() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aNodeThatFallsSilentForSecondsAsAZoneGoesOrReturnsKeepsItsSeats(int secondsBeforeTheReturn) {
         List<Member> zone = cluster.running(node -> node.site().zone().equals("z1"));
         cluster.network.isolate(ids(zone));
         cluster.clock.runFor(2 * SECOND);
         pauseFor(cluster.node(3), 5 * SECOND);
         cluster.clock.runFor(20 * SECOND);
-        cluster.network.heal();
+        cluster.clock.after(secondsBeforeTheReturn * SECOND, cluster.network::heal);
         pauseFor(cluster.node(6), 5 * SECOND);
 
         assertSoon(cluster.running(), UP, 8 * SECOND);

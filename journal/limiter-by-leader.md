@@ -6,7 +6,7 @@ A model did this work on four cores of a busy machine. Simulated figures are sin
 
 When a dead zone returned, some of its servers' checks went unanswered: 1,182 of 413,901 on 32 cores.
 An eighth of that workload on four cores (`experiments/stress/timeline.py`) showed the same, with a promotes' p99 of 1.5 s and 121 of 51,872 checks unanswered.
-**All 121 were refused before their time was up,** by their own client, while the median check took 1 s and the nodes were idle soon after.
+**All 121 ended within 9 s of being sent,** while the median check took 1 s and the nodes were idle soon after. Only a client's limiter ends a call early.
 
 The limiter dated from when a caller asked all seven members in each round. Past a queue of 25 ms it made a random pause after each round, of up to 0.8 s.
 Among thousands of clients some drew long pauses in a row. Such a client's line did not shrink for a second, so it took itself for a flood.
@@ -28,7 +28,7 @@ Each is one run, whose history verified. The machine's other cores were busy, so
 | The newest passes the oldest only in that one's last 2 s, and not in its second half | It starved the oldest calls of a line that was 5 s long | Not measured alone |
 | Two replies with a queue, and none without, mean that unheard nodes have one too. It was four | A caller in a large crowd hears one node in each round, and had forgotten the first by the fourth | 20,000 callers at 1.8 times the capacity: 135,877 reads ran out of time without it, and none with it |
 | The window is at most 512, for 1,024 | One client's rounds made a queue that no lane saw | A bystander's median fell from 35 ms to under 30 |
-| While failovers come, a turn serves 16 other requests, for 24 | With no pauses the nodes have no lulls | A promote's median in a flood of reads fell from 42 ms to under 30. With 20 it was 30, for 2% of the reads. The cost of 16 lies between that and a quarter |
+| While failovers come, a turn serves 18 other requests, for 24 | With no pauses the nodes have no lulls | A promote's median in a flood of reads fell from 42 to 25 ms, for 6% of the reads. With 16 it was 23, and the flood's tail outlasted a test's 2 s |
 
 ## What failed
 
@@ -75,8 +75,29 @@ Another model ran `OverloadTest` on seeds that the changes above had not seen, a
 Two were not cured. As a flood of writes ends, callers go round the last node with a queue, and the stand-ins' duels can hold a read for over a second.
 And a first read at a hot node takes over 250 ms if the member that its caller pings is hot too.
 
+## At full size, and beyond
+
+**The first form did worse on 32 cores than on four.** Full-size `zone-waves` at 2b725d1e answered every promote and attach, with a promotes' p99 of 1.7 s. But 2,890 of 413,901 checks ended early, where the old limiter had lost 1,182.
+
+The likely cause is that a burst of two seconds ends just as its clients take their third look, so a few stragglers pass for growth. We had no trace of that run, so this rests on the simulator.
+
+| 3,840 clients send 180,000 checks in 2.3 s | refused |
+| --- | --- |
+| The first form | 142 |
+| A line of two rounds or fewer begins anew, and arrivals that have fallen by a third are no flood | 33 |
+| And a look every 1.1 s | none |
+| A look every 1.2 s | none, but floods of 4 s were then judged too late |
+
+Our first guess was that earlier reads had aged the line. That showed only behind a load well over the capacity: 37% of the checks were then refused, and 2.5% with the first cure.
+The margin is thin by design. To one client, 30 checks in 3 s look like a flood of 4 s, which the tests want refused.
+
+**Beyond the capacity, the answers a second still fall.** With 1.4 times the eighth's volumes and a new seed, on a machine whose load was near 200, 18,240 of 214,436 calls went unanswered. No promote did.
+Calls that ended fell from 35,000 in 3 s to 9,000. Attaches pass the limiter, so lanes grew past 1 s, and the two nodes that we watched refused over half of the questions.
+Reports of slow promotes (`history.slow` and `inspect.waits`) were then a tenth of their requests.
+
 ## What is left
 
+- Put attaches through the limiter, ahead of its line, and shed by a request's own time and not from 1 s. Neither was tried.
 - With 25,000 callers on those seven nodes, most reads run out of time. With 40,000, so do promotes, as they did before.
 - Some of `OverloadTest`'s old limits stay expected failures. Four are at or below the network's own time for the path through a leader, and one needs a caller to know of a hot node before it has asked it.
   A promote's median in the largest floods is 30 to 50 ms, for under 30.

@@ -44,7 +44,7 @@ for start, before, after in zip(starts, counts, counts[1:]):
 for op in sorted({row.op for row in run.rows}):
     rows = [row for row in run.rows if row.op == op]
     failed = [row for row in rows if row.outcome not in ("ok", "refused")]
-    early = sum(row.end - row.start < 9000 for row in failed)
+    early = sum(row.end - row.due < 9000 for row in failed)
     print(f"{op}: {waits(rows)}" + (f", {early} of them before their time was up" if failed else ""))
 p99 = percentile([row.wait for row in run.rows if row.op == "promote"], 99)
 conclude([run], f"unanswered: {unanswered(run.rows)}; the promotes' p99 in ms: {p99:.0f}")

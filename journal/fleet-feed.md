@@ -82,6 +82,22 @@ So a zone's 1.3 million promotes and as many attaches take one reader 40 to 80 s
 
 The median is 1 to 4 ms higher with a reader, and the p99 shows nothing above the noise. The reader kept up between the waves. Holding it back for a whole storm would cost it 5 s or more, and was not tried.
 
+**Small and large.** `experiments/feed/times.py` ran on seven nodes with 100 volumes, and again just after 2,000,000 had been created there. Figures are medians in ms, for the small cluster and then the large one.
+
+| | HTTP | gRPC | agent | command, through the Java client |
+| --- | --- | --- | --- | --- |
+| Create with keys | 15; 11 | 14; 16 | | 515; 560 |
+| List keys | 3.0; 3.8 | 4.7; 4.2 | 1.9; 1.9 | 291; 268 |
+| 100 reads | 19; 16 | 23; 21 | 9; 9 | |
+| 100 checks | 18; 15 | | 9; 11 | |
+| 100 attaches | 46; 36 | | 22; 20 | |
+| The feed's first page | 2.6; 1.9 | 4.1; 4.6 | | |
+| A promote, until its page | 11; 61 | | | |
+| `history --failovers` | | | | 531; 1,148 |
+| `history --prefix`, for a few volumes | | | | 569; 1,730 |
+
+A page waits for the reader's next poll, up to 0.1 s at any size. Only the history grows, since each node goes through all its notes of the period. It reads each new volume, to prove that it got its name, so listing 234,000 creations took 20 s. `--failovers` leaves those out at the nodes.
+
 **In the simulator,** the level `callers` has a reader that rests, loses pages and restarts. Its judge holds each record, and each claim to be current, against what the cells decided. It catches two planted bugs within 30 seeds. A third, in which any answer settles a hint, it did not catch in four minutes, so `FeedTest` stages that.
 One seed of `full_size`, with 2,800 nodes, two deaths and a silent rack, showed 10,500 records and no gap.
 
@@ -91,6 +107,7 @@ Every record ended right, with no leak, no step back and no false `current`. It 
 ## Limits
 
 - A change is missed with no gap if all seven members lose their notes, and all cells of those nodes move elsewhere before the reader next asks. Seven removed nodes count as a gap for this reason.
+- A reader whose notes were dropped hears of the gap only once it has read all that nodes still have. Checking at once would save it those reads.
 - A forced deletion of a cell that no node holds leaves no note.
 - A provisioner's credential has no feed, as a step needs the cluster key. Its token has. A bookmark shows a tenant how many notes each node has made.
 - The list knows no callers. One volume's history has them, from the files.

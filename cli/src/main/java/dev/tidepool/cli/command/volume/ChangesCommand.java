@@ -6,7 +6,10 @@ import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.csv.BadInputException;
+import dev.tidepool.feed.Feed;
 import dev.tidepool.feed.FeedPage;
+import dev.tidepool.inventory.VolumeQuery;
 import dev.tidepool.transport.PrivateFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -39,12 +42,10 @@ public final class ChangesCommand extends ClusterCommand {
 
     @Override
     public Integer call() throws IOException {
-        String first = bookmark != null && Files.exists(bookmark)
-                ? Files.readString(bookmark, StandardCharsets.ISO_8859_1)
-                : "";
+        BadInput.guard(() -> VolumeQuery.ALL.withPrefix(prefix));
+        String first = bookmark == null ? "" : placeIn(bookmark);
         try (TidepoolClient client = cluster.client()) {
-            CompletableFuture<FeedPage> coming =
-                    BadInput.guard(() -> client.inventory().changes(prefix, first));
+            CompletableFuture<FeedPage> coming = client.inventory().changes(prefix, first);
             Boolean wasCurrent = null;
             while (true) {
                 FeedPage page = coming.join();
@@ -67,6 +68,20 @@ public final class ChangesCommand extends ClusterCommand {
                 }
             }
         }
+    }
+
+    private String placeIn(Path file) throws IOException {
+        if (!Files.isDirectory(Objects.requireNonNullElse(file.toAbsolutePath().getParent(), file))) {
+            throw new BadInputException("the folder of " + file + " does not exist");
+        }
+        String place = Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
+        try {
+            Feed.check(prefix, place);
+        } catch (IllegalArgumentException unfit) {
+            throw new BadInputException(
+                    file + " is no bookmark of a feed with this prefix, and is left as it is", unfit);
+        }
+        return place;
     }
 
     private static String line(FeedPage.Change change) {

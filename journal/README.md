@@ -86,6 +86,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [chaos-losses](chaos-losses.md) | Lost cells are traced. Nodes ask for missing fragments, and no swap may end a cell | Current |
 | [starved-cores](starved-cores.md) | Waits grow with the time that answers take, and gossip and rejoining go before clients | Current |
 | [refill-on-starved-cores](refill-on-starved-cores.md) | Repair leaves a wiped node's seats to its refill, and a starting node gets a head start | Current |
+| [news-of-a-return](news-of-a-return.md) | A wiped node tells every node itself, and long bursts of the roster's gossip go to fewer nodes | Current |
 | [many-drivers](many-drivers.md) | Drivers pause by the load that they meet, and moves reach the catalog in batches | The pauses are replaced by [cheap-repair](cheap-repair.md). The batches are current |
 | [swamped-machine](swamped-machine.md) | Drivers give a slow machine rests | Replaced by [cheap-repair](cheap-repair.md) |
 | [cheap-repair](cheap-repair.md) | Swaps go in batches, under one pacer | Current, but its pace in a storm is replaced by [failovers-first](failovers-first.md) |

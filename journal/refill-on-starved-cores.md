@@ -1,6 +1,6 @@
 # Refill on starved cores
 
-**Repair leaves a wiped node's seats to its refill, and a starting node runs ahead of other threads until its seats count.**
+**Repair leaves a wiped node's seats to its refill, which clears half-voted swaps by itself. A starting node and its partners run ahead of other threads until its seats count.**
 
 ## The problem
 
@@ -42,9 +42,9 @@ That happened again: the partners took 1 to 3 s for each request. The next two r
 
 It needs root, or the `LimitNICE` that the systemd unit grants, and counts only within one scheduling group. **Every run here was as root.** Without it, expect the first rows.
 
-## What is still lost
+## What was still lost
 
-**The aim was under 20 unread in each of nine runs. It is not met.** These are whole runs of `starve.py`, one each, on three cores.
+**The aim was under 20 unread in each of nine runs. That build missed it.** These are whole runs of `starve.py`, one each, on three cores.
 The first three stretches guided the work, and ran on builds just before the last. The others were new, and ran on the last.
 
 | seed | stretch, s | load | volumes unread, of 20,000 | operations that failed |
@@ -59,7 +59,67 @@ The first three stretches guided the work, and ran on builds just before the las
 The new stretches were not run on an older build. One lost cell of seed 48119 was traced. It had five proven members for 35 s, yet its two wiped nodes never refilled it, and a swap then ended it.
 We infer that a half-voted swap, whose newcomer was wiped too, held up the refills. Why they did not close it is unknown: `RefillTest` tells that story, and passes.
 
-The next step is to trace those closings. If a fill could end with its generation, a refill would not have to wait for one.
+## The stragglers
+
+A model ran seed 48119 again, and lost 157. Each refill took nine tenths of its seats in seconds, and left the last 200 to 400 for a minute. Nearly all lost cells were among those.
+It then had each refill log, every 2 s, what its open cells were waiting for.
+
+| what held them up | the change |
+| --- | --- |
+| A cut amid moves leaves hundreds of swaps half voted. A refill closed each with seven installs and a write of its own, among the clients' requests, which waited 5 to 9 s. Repair gave up when the refilling node refused its offer | The refill runs both phases itself, in batches, in its own lane. It goes round the swap if it can |
+| After a closing it had to survey all partners again, and did that once a round | It reads the new state's members at once |
+| A member that had missed a swap listed the old generation, so neither had four. One was 50 s behind | The refill hands the state over |
+| Five members were left, two of them rebooted. Those took 7 s to catch up in all their cells, and the next wipe came first | A rejoin asks first about cells that lack two members, and takes its partners in turn. A rowless answer counts as an answer. The refill asks doubted members again every 0.25 s |
+| A partner's loop had 3 to 5% of a core beside the raised nodes, and each round trip took a second | It runs at a nice value of -5 for 2 s after such a request, if it lacks a core |
+| One old disk refilled 150 seats a second, until its head start had ended. We infer that the raise of its loop was undone, which the JVM and a wave's precedence can both do | Each look raises such a thread again |
+
+Each row below is one run of seed 48119, and has the changes of those above. Runs of one build differ, so no single step's gain is sure.
+
+| build | load | unread, of 20,000 | operations that failed, of 37,027 |
+| --- | ---: | ---: | ---: |
+| Before | 100 | 157 | 8,469 |
+| Closings in bulk, and hand-overs | 88 | 130 | 4,508 |
+| Partners at -10, and the refill asks again | 86 | 11 | 7,922 |
+| Partners at -5, beside a job that used all cores | 95 | 50 | 7,136 |
+| Weak cells first, beside that job | 117 | 63 | 10,397 |
+| The same, without that job | 82 | 8 | 5,415 |
+
+Seed 61207 lost 5 before, 96 on that last build through the undone raise, and none after its cure.
+
+| option that lost | why |
+| --- | --- |
+| A fill that ends with its generation, so that no refill waits for a swap | Not built. The cell stays bound to the swap, and the swap then ends that fill |
+| Partners as far ahead as the starting node | A start took 8 s, and not 3. Nodes were taken for dead, and there were 42,000 swaps where the other runs had 11,000 to 24,000 |
+| Asking doubted members again every 0.25 s in any cluster | Among 108 simulated nodes it swamped the wiped machine, and doubled the swaps. The pause now grows with the partners |
+| Repair's own links for the closings | They rest slow nodes, and go by a view that a starting node lacks |
+
+## What is still lost
+
+**The aim is still missed, on seed 48119.** Each row is one whole run on three cores. The builds differed slightly, and the last two rows ran on the final one. The new seeds each had their 115 s with the most lost disks.
+
+| seed | stretch, s | busy loops | load | volumes unread, of 20,000 | operations that failed |
+| --- | --- | ---: | ---: | ---: | ---: |
+| 27391, new | 66 to 181 | 15 | 184 | 0 | 5,190 of 36,793 |
+| 61207 | 34 to 149 | 18 | 59 | 0 | 9,557 of 37,106 |
+| 48119 | 126 to 241 | 15 | 135 | **258** | 536 of 37,027 |
+| 80557, new | 294 to 409 | 15 | 269 | 0 | 2,195 of 36,886 |
+| 48119 | 126 to 241 | 15 | 82 | **979** | 2,818 of 37,027 |
+| 64013, new | 283 to 398 | 15 | 195 | 0 | 768 of 36,843 |
+
+Both runs of 48119 shared the machine's memory and disk with a cluster of 20,000,000 volumes on other cores. In the second, starts took 6 to 12 s, and not 3, and one node was wiped before it had come up from a power cut.
+We infer that the other cluster caused this. **It is not proven, and that seed was not run again on a quiet machine.** The new seeds did not run on an older build, and seeds 33851, 90417, 72643 and 15887 did not run on these.
+Raised partners also lengthen a start, from about 2.8 s to 3.4.
+
+The run that lost 258 kept the compiler four steps behind the loop, which [helps a start on full cores](quick-start.md#the-compiler). That was taken back unmeasured: beside other programs, a raised compiler takes its CPU from them.
+
+What is left in seed 48119 is a race that the cells enter with five seats. A newcomer is wiped during its move, and a cut follows. The cell then has a quorum for 3.5 s, in which a closing and a refill take seven round trips.
+Its next chance lasts about 7 s, and needs two rebooted members to catch up. Whatever delays a start by 2 s loses both.
+
+- A node that starts behind a cut asks for the roster at growing pauses, and so can lose a second after the cut.
+- A survey does not list the swaps in which the wiped node is only a newcomer, so nobody hurries to finish those.
+- A rejoin that meets a half-voted swap holds only until that swap, which can leave four seats with one in doubt.
+- Moves that nothing needs go on at hundreds a second on starved cores, and each is exposed for a second or two.
+- `tidepool losses` still takes a refilled seat for void while it is a generation behind, which is wrong in anchored cells. It also misses the moment at which one seat stops being a suspect.
 
 ## Wrong guesses
 

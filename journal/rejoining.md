@@ -132,3 +132,20 @@ The wait for members in `RepairNeed` is gone, and `CatchUp` skips its round afte
 | `Returns` | A node does stall while its zone is still starting, and renewal must wait that out |
 
 A node has one flag for all its seats. So one cell that cannot rejoin has all the node's cells renewed early, unless that cell [lacks voters](small-fleet.md#why-the-zones-return-failed).
+
+## On the full fleet
+
+Among 2,800 nodes, a rebooted node voted after 5.6 s, had asked all its partners 12 s later, and had rejoined 8 s after that. A quarter of the cores was idle.
+Each of the two passes is up to 450 requests, eight at a time, at about 0.2 s each. The second is for the cells with a dead member, whose other members were all suspects at first.
+
+| change | why |
+| --- | --- |
+| Up to 64 requests are under way, while one answer in five is prompt | A queue in the node or its link delays every answer, and slow partners only some |
+| A partner is asked again as soon as it says that it is no suspect | The timer waited for the whole pass, and then 2 s more |
+
+**Neither ran on a fleet.** Among 540 simulated nodes with 58 partners each, they gained nothing: 84% of the cells with no dead member were whole at 10 s, against 82%, and at 5 s it was 26% against 45%. That is one run of each, and the builds differed in more.
+
+A storm 5 s after all nodes boot still fails. With 18 nodes on four cores, `experiments/stress/storm.py power:5` left 3,946 of 4,000 promotes unanswered before these changes, and 3,935 and 3,966 after.
+We infer that its rack goes before any seat has rejoined, which leaves cells with four rebooted members. Those wait for the rack or a vouch, so only a quicker start can help.
+
+A digest for each partner is [still not built](lives.md#a-rejoin-has-no-digest), so a rejoin costs by the seats.

@@ -79,6 +79,19 @@ The threshold follows the stalls that it sees, so a starved host raises it: a wr
 - **Members that declined are asked again.** After a restart they decline for a moment, and a caller that reached only those then waited out its time. About one `cell` seed in 1,500 showed it.
 - **All callers turning to the same stand-in** overloaded it, where seven nodes share all cells. They now take the first that is calm.
 
+## A leader that answers only pings
+
+Behind a path that drops large datagrams, a leader held each call for a second, and the next such member for two more. A calm leader reports on each repeat at once. So one that has answered pings and none of three requests is now left after 250 ms.
+In simulation two such members cost a read 1.4 s, where they cost 3. It was not run on real processes. The caller passes such a member over for only 5 s, since its pings are quick.
+
+## A starved anchor
+
+Two cases of `StarvationTest` passed only by chance, and are now expected failures with their limits unchanged. A model traced the slow calls of both.
+
+- **A node that stalls for 170 ms at a time.** No member tells callers of it, so each of 24 waits about 55 ms once. That is half of the 1% that the test allows. The rest are callers whose shunning lapsed after one lucky ping, and slow writes beside the node's renewal.
+  A ping every second, in place of every 2.5 s, left the test failing on three seeds of six, and was not kept. Leaders would have to name a node that they keep standing in for.
+- **A slow node that every quorum needs.** On 3 of 35 seeds the p99 was between 2.4 and 5.8 s, and the ceiling is 3. In the worst, nearly all slow calls began within 6 s of each other, and took up to 23 tries. We did not find what starts that.
+
 ## What is left
 
 - A lost request or answer costs the first look. A proposer asked seven members, and bore 5% loss with a p99 of 6 ms. A lone promote now has about 130 ms there, and 900 at 20% loss, in simulation.

@@ -9,10 +9,13 @@ import java.util.PriorityQueue;
 import java.util.Properties;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.platform.engine.DiscoverySelector;
+import org.junit.platform.engine.support.descriptor.ClassSource;
 import org.junit.platform.engine.support.descriptor.MethodSource;
 import org.junit.platform.launcher.Launcher;
 import org.junit.platform.launcher.LauncherDiscoveryRequest;
+import org.junit.platform.launcher.TestIdentifier;
 import org.junit.platform.launcher.TestPlan;
 import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
 import org.junit.platform.launcher.core.LauncherFactory;
@@ -37,13 +40,14 @@ final class Shifts {
                 selectClasspathRoots(Set.of(Path.of("target/test-classes"))).get(0)));
         for (var root : plan.getRoots()) {
             for (var test : plan.getDescendants(root)) {
-                if (test.getSource().orElse(null) instanceof MethodSource method) {
-                    String name = method.getJavaClass().getSimpleName() + "." + method.getMethodName();
-                    if (wanted.test(name)) {
-                        turns.add(new Turn(test.getUniqueId(), name, first, 0));
-                    }
+                String name = nameOf(test);
+                if (name != null && wanted.test(name)) {
+                    turns.add(new Turn(test.getUniqueId(), name, first, 0));
                 }
             }
+        }
+        if (turns.isEmpty()) {
+            throw new IllegalArgumentException("no test matches " + args[2]);
         }
         boolean passed = true;
         for (Turn turn; (turn = turns.poll()) != null; ) {
@@ -55,6 +59,17 @@ final class Shifts {
             }
         }
         System.exit(passed ? 0 : 1);
+    }
+
+    /** A class with parameters shows its methods only as it runs, so it runs whole. Any other class has no name here. */
+    private static String nameOf(TestIdentifier test) {
+        Object source = test.getSource().orElse(null);
+        if (source instanceof MethodSource method) {
+            return method.getJavaClass().getSimpleName() + "." + method.getMethodName();
+        }
+        return source instanceof ClassSource type && type.getJavaClass().isAnnotationPresent(ParameterizedClass.class)
+                ? type.getJavaClass().getSimpleName()
+                : null;
     }
 
     /** A test that never asks for the shift has no seed, and one run of it is enough. */

@@ -43,6 +43,10 @@ It does not move the copy: on a fleet that is overloaded, that would add load.
 
 QEMU takes 100 connections by default, so idle readers kept the writer out (`readers-lock-out-writer`). The driver now allows more than all gates together. Both relays pass on all answers before they act on a goodbye (`goodbye-drops-open-requests`).
 
+## The scripts as they were written
+
+Their first forms, for 0.8.0, now fail in their set-up: a reader's credential needs `--prefix`, and a host that only reads must be named in `readers`. With those two lines added, all seven pass.
+
 ## What is left
 
 - A dead flow under a mirror still breaks the pair. A flow that drops only a gate's large packets is not noticed until Linux gives up, as the relay's probes pass.

@@ -41,6 +41,8 @@ Zeroed ranges keep their room as unwritten extents, which a copying skips. A hol
 
 The trim took 3.1 and 3.8 s.
 
+`blocks/trim-stress.sh` has a real QEMU write, trim and read through kills, stops and pauses, and kills in mid-comparison. In 19 rounds, no read and neither copy differed from its model.
+
 ## What is left
 
 - Both servers still read the whole volume, and the receiver writes it. The two take turns, 16 MiB at a time.

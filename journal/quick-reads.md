@@ -12,7 +12,8 @@ On this virtual machine a plain read takes 160 µs, and wakes four threads: the 
 | An only copy, before | 8 | 445 | 0.37 |
 | An only copy, read from the cache by the gate | 4 | 245 | 0.59 |
 | A pair, with that and the word taken by the gate's thread | 6 | 470 to 620 | 0.34, 0.35 |
-| **The same, with the file read while the word is on its way, and the HMAC's key kept** | 6, but the gate often need not sleep | 320 to 360 | 0.50, 0.42 |
+| **The same, with the file read while the word is on its way, and the HMAC's key kept** | 6, but the gate often need not sleep | 290 to 360 | 0.42 to 0.50, in six runs |
+| The same, with the blocks from the driver | 8, beside the word's 2 | 630 to 690 | 0.24, 0.25 |
 
 Each row is from `bench/supervised.py`, with three runs of 5,000 reads in turns with the plain daemon. The machine's load was 50 to 100, on other cores, and the plain rate itself varied from 4,500 to 7,300 a second.
 
@@ -38,5 +39,7 @@ The cache is what QEMU would read, unless a driver uses `O_DIRECT`. So a driver 
 
 ## What is left
 
-- The aim of 0.7 is out of reach with a relay, a gate and a mirror in the path: 6 wakings against 4. The gate's thread still takes about 140 µs of CPU, a third of it in Java that only the quick compiler has seen.
+- **A read that the cache lacks still misses the goal.** The last row stands for it, with `cached` turned off and no wait for a disk on either side. Letting the gate wait for the disk would cure that, but the guest's next requests would wait too.
+- The optimizing compiler, on the classes of this path alone, gave 0.46 to 0.52 against 0.42 to 0.50, in turns. It is left off, as its cost in a takeover was not measured. Keeping it off in `connect` costs 7 to 12% of small reads, and nothing of large ones.
+- The aim of 0.7 is out of reach with a relay, a gate and a mirror in the path: 6 wakings against 4. The gate's thread still takes 120 to 180 µs of CPU, some 70% of it in the kernel.
 - A question and its answer do not change ports together with the beats. A path that drops only them costs one slow read a second.

@@ -33,9 +33,11 @@ A primary whose secondary dies must start a new daemon for each volume, and did 
 | a guest's longest stall, with ten guests | before | fewer questions | and in turn |
 | --- | --- | --- | --- |
 | The primary of 300 is killed | 0.8 to 1.1 s | 0.53 s | 0.51, 0.48 s |
-| The primary of 1,000 | | 1.10 s | not run |
+| The primary of 1,000 | | 1.10 s | 1.62 s, and 2.95 s |
 | The secondary of 300 | not run | 2.45 s | 0.64 s |
-| The primary of 1,000 falls silent, with 2 s of silence | | 2.33 s | not run |
+| The primary of 1,000 falls silent, with 2 s of silence | | 2.33 s | 4.85 s |
+
+The last column's three runs with 1,000 shared their cores with other heavy jobs, at a load of about 300. So they show nothing of the change, and **its gain with 1,000 is not measured.** With 300 it gained nothing for a primary's death. The secondary's 0.64 s has both kinds of turns.
 
 ## Idle
 

@@ -295,8 +295,10 @@ public final class Pacer {
             if (pieces.isEmpty()) {
                 return Long.MAX_VALUE;
             }
-            long leftNs = waits ? (rank.mends() ? 0 : LONGEST_TICK_NS) : pauseNs(pieces.element()) - paidNs;
-            return Math.max(TICK_NS, Math.min(leftNs, rank.mends() ? TICK_NS * 2 : LONGEST_TICK_NS));
+            // Mending looks often, to use a storm's lulls. On crowded cores those looks would take what the swaps need.
+            boolean looksOften = rank.mends() && (isInStorm() || !load.isCrowded());
+            long leftNs = waits ? (looksOften ? 0 : LONGEST_TICK_NS) : pauseNs(pieces.element()) - paidNs;
+            return Math.max(TICK_NS, Math.min(leftNs, looksOften ? TICK_NS * 2 : LONGEST_TICK_NS));
         }
 
         private long pauseNs(Piece piece) {

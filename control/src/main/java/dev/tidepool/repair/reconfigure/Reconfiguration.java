@@ -312,7 +312,8 @@ final class Reconfiguration {
     private void missedQuorum(Phase counted, Finding finding) {
         Round round = counted.round;
         Vote open = round.openVote();
-        if (round.phase() == Round.Phase.ACCEPTING && isOfAClient(round.value())) {
+        boolean outbidsAgain = isDying && finding == Finding.OUTBID;
+        if (round.phase() == Round.Phase.ACCEPTING && isOfAClient(round.value()) && !outbidsAgain) {
             leaveToDriver(); // Members may have refused it, and only the driver gets past a veto.
         } else if (!mayDoBetter(counted, finding) || links.rivals().giveWay(state, 1)) {
             end(null);

@@ -176,8 +176,8 @@ class WavesTest {
     @Test
     void swapsThatAreUnderWayStandStillAtACrest() {
         pool.kill(pool.id(5));
-        pool.clock.runUntil(() -> pool.census().swapped() > 0, 3 * SECOND);
-        pool.clock.runUntil(() -> swapsUnderWay() > 64, SECOND);
+        // The wave comes as the first group begins. One that is in its last step has nothing left to hold.
+        pool.clock.runUntil(() -> swapsUnderWay() > 0 && pool.census().cellsWith(6) > 0, 4 * SECOND);
         pool.running.values().forEach(each -> each.node().dispatcher().waves().heardOfStorm(RpcTimes.LULL_NS));
 
         pool.clock.runFor(90 * MS);

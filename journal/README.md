@@ -251,13 +251,12 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../docs/known-issues.md) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (28)
+### Open since 0.7.0 (27)
 
 | page | bug |
 | --- | --- |
 | [behind-members-slow-takeover](bugs/behind-members-slow-takeover.md) | Members that were behind held up a takeover on a lossy link |
 | [cells-stay-queued-after-faults](bugs/cells-stay-queued-after-faults.md) | Three cells stayed one member short after all faults had ended |
-| [deaths-at-once-pass-for-an-outage](bugs/deaths-at-once-pass-for-an-outage.md) | Three deaths at once pass for the start of an outage |
 | [dying-cell-waits-for-rests](bugs/dying-cell-waits-for-rests.md) | A dying cell's swap waited out a rest, or a member that was behind |
 | [evacuated-recruit-is-attached](bugs/evacuated-recruit-is-attached.md) | A server got a copy after it was evacuated |
 | [flooded-node-looks-silent](bugs/flooded-node-looks-silent.md) | A flooded node was silent to the health survey |
@@ -284,7 +283,7 @@ Models found them all. The [known issues](../docs/known-issues.md) also list ope
 | [split-starves-far-promote](bugs/split-starves-far-promote.md) | A busy primary starved a far secondary's promote in a partial cut |
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 
-### Fixed since 0.7.0 (235)
+### Fixed since 0.7.0 (236)
 
 | page | bug |
 | --- | --- |
@@ -335,6 +334,7 @@ Models found them all. The [known issues](../docs/known-issues.md) also list ope
 | [dead-peer-keeps-new-volumes-shut](bugs/dead-peer-keeps-new-volumes-shut.md) | New volumes did not open while old ones had all the turns to copy |
 | [dead-primary-disk-no-failover](bugs/dead-primary-disk-no-failover.md) | A volume did not fail over when its primary's disk died |
 | [death-in-first-open-strands-volume](bugs/death-in-first-open-strands-volume.md) | A volume never opened if its primary was wiped in the first open |
+| [deaths-at-once-pass-for-an-outage](bugs/deaths-at-once-pass-for-an-outage.md) | Three deaths at once pass for the start of an outage |
 | [decided-move-strands-credentials](bugs/decided-move-strands-credentials.md) | A caller with a credential that found a move decided was stranded at the new members |
 | [demo-leaves-notes](bugs/demo-leaves-notes.md) | `demo` left a note for each node |
 | [detached-disk-two-primaries](bugs/detached-disk-two-primaries.md) | Unmounting disks under their nodes gave an epoch two primaries |
@@ -543,14 +543,13 @@ Each page has the argument, and says whether a second model tried to refute it.
 | [two-old-disks](bugs/two-old-disks.md) | Two old disks in one cell give an epoch two primaries |
 | [vouch-for-old-disk](bugs/vouch-for-old-disk.md) | A vouch for an old disk gives an epoch two primaries |
 
-### Open, after a fix failed (2)
+### Open, after a fix failed (1)
 
 Each page says what was tried.
 
 | page | bug |
 | --- | --- |
 | [resume-waits-on-its-own-hold](bugs/resume-waits-on-its-own-hold.md) | `rollout --resume` waits for slack that its own hold keeps repair from making |
-| [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
 ### Open, with no fix tried (5)
 
@@ -628,7 +627,7 @@ Each page describes the bug as 0.6.0 had it.
 | [timed-out-bar-runs-on-after-unbar](bugs/timed-out-bar-runs-on-after-unbar.md) | A bar that had timed out ran on after an `unbar` | [late-bars](late-bars.md) |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name | [volume-identity](volume-identity.md) |
 
-### Fixed (287)
+### Fixed (288)
 
 | page | bug |
 | --- | --- |
@@ -881,6 +880,7 @@ Each page describes the bug as 0.6.0 had it.
 | [stand-in-counted-as-other-copy](bugs/stand-in-counted-as-other-copy.md) | After an interrupted `unbar`, a sole copy was counted as handed to its other copy |
 | [standing-vouch-shared-machines](bugs/standing-vouch-shared-machines.md) | The standing vouch did not apply to four members on two machines |
 | [stopped-back-reopens-record](bugs/stopped-back-reopens-record.md) | A `rollout --back` that took no step reopened a finished rollout |
+| [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 | [stranger-spoils-keys](bugs/stranger-spoils-keys.md) | Any server's token could stop another volume's keyed writes |
 | [survivors-never-compare-rosters](bugs/survivors-never-compare-rosters.md) | Four rebooted members waited by chance for the standing vouch |
 | [take-over-forgets-volume](bugs/take-over-forgets-volume.md) | Two recoveries forgot a volume, and an epoch got two primaries |

@@ -2,6 +2,8 @@
 
 **One class now says when each piece of background work starts.** Two deaths in a storm raise clients' p99 about ninefold, where it rose fiftyfold or more. When nodes die in a row on full cores, leaders hold back ordinary requests, and lose far fewer cells for it, though still more than callers that proposed.
 
+[Short swaps](short-swaps.md) has later figures for both, on fresh seeds.
+
 ## The problem
 
 Twelve classes paced background work, each added for one fault. Most looked at the same two things, a late loop and a storm, and several overrode each other: on a crowded loop all mending ran at full speed, whatever the storm's ration said.

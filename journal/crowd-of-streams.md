@@ -1,6 +1,6 @@
 # A crowd of streams
 
-**40,000 streams that open at once all become current, with no promote over 1 s. That they do so in 30 s was not shown.**
+**40,000 streams of one volume each, opened at once, all became current, with no promote over 1 s. That they do so in 30 s was not shown.**
 
 ## What a crowd did
 
@@ -29,9 +29,12 @@ A model ran the step `streams` of `bench/large/run.py`, once for each row. Nodes
 | 40,000, 20,000, 9 | All but the third row above, and the passes of 64 | 68 s | 184 s; 87 s | 677 ms |
 | | With the third row | 54 s | 135 s; 80 s | 218 ms |
 | 2,000, 100,000, 12 | The last row, and a first list with no reads | 41 s | 101 s; 51 s | 181 ms |
+| | All, at a load of 126 | 34 s | 86 s; 43 s | 139 ms |
 
 The first case gives each node what it gets on a fleet, 40,000 searches, and forty times the leases. That took it 15 core-seconds.
-The second has the fleet's 100 volumes for each server. It made 226 reads for each stream.
+The second has the fleet's 100 volumes for each server. Its first build made 226 reads for each stream.
+By extrapolation, 40,000 such streams need 2,600 core-seconds, a third of them in the clients. That is 80 s of one 32-core machine, and more on 36 nodes, so **one machine misses the aim**. A fleet has over thirty times the cores, and was not run.
+Most of the cost is a look-up and a read for each volume. [Glances](glances.md) could replace the reads, if a client could count replies.
 
 ## `current` while 3 s behind
 

@@ -72,6 +72,8 @@ Another model ran `OverloadTest` on seeds that the changes above had not seen, a
 | Retries kept reads over 50 ms | They were booked at half of the flood's pace. Small batches then fill the nodes | A third |
 | A leader gave up on members that answer only now and then, on 7 seeds of 30 | A question had a lease of two turns, which ended its round | The lease is gone. Cells with no quorum share their repeats anyway. On two seeds of `StarvationTest` no call went unanswered after this, where up to 208 had on others |
 
+Look-ups later waited up to 1.8 s beside two stalling nodes, which the fourth change above took for a flood. For a look-up it takes four again.
+
 Two were not cured. As a flood of writes ends, callers go round the last node with a queue, and the stand-ins' duels can hold a read for over a second.
 And a first read at a hot node takes over 250 ms if the member that its caller pings is hot too.
 

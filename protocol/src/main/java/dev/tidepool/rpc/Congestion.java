@@ -16,6 +16,9 @@ public final class Congestion {
     /** After this many replies in a row with a queue, from as many nodes in all, unheard nodes are taken to have one too. */
     private static final int WIDESPREAD = 2;
 
+    /** Any node can answer a look-up, so it waits out a long queue only if more than a cell's minority have one. */
+    private static final int MORE_THAN_A_MINORITY = 4;
+
     private final Scheduler scheduler;
     private final LongMap<Report> reports = new LongMap<>();
 
@@ -61,7 +64,7 @@ public final class Congestion {
             queuesGoneNs = delayNs > 0 ? Math.max(queuesGoneNs, scheduler.nowNs() + delayNs) : queuesGoneNs;
             queuedInARow = report == null ? 0 : Math.min(queuedInARow + 1, WIDESPREAD);
             if (delayNs > RpcTimes.SHARED_QUEUE_NS) {
-                if (!lastQueued.remove(node) && lastQueued.size() == WIDESPREAD) {
+                if (!lastQueued.remove(node) && lastQueued.size() == MORE_THAN_A_MINORITY) {
                     lastQueued.removeFirst();
                 }
                 lastQueued.add(node);
@@ -103,7 +106,7 @@ public final class Congestion {
 
     /** How long a client's request is likely to queue, if any node can answer it. */
     public long widespreadNs() {
-        return isWidespread() ? latestNs() : 0;
+        return isWidespread() && !isOnlyAStall(latestNs(), MORE_THAN_A_MINORITY) ? latestNs() : 0;
     }
 
     /** Whether the last few nodes that told of a queue all said that it was not of their callers' making. */
@@ -163,23 +166,25 @@ public final class Congestion {
         return queuedInARow == WIDESPREAD
                 && reports.size() >= WIDESPREAD
                 && latestNs() > 0
-                && !isOnlyAStall(latestNs());
+                && !isOnlyAStall(latestNs(), WIDESPREAD);
     }
 
     /** Whether {@link #guessNs} rests on a stall. It shrinks with each calm reply, and would then pass for a short queue. */
     public boolean guessesFromAStall(int node) {
         Report own = reportOf(node, Priority.CLIENT);
         Report report = own != null ? own : reportOf(lastNode, Priority.CLIENT);
-        return report != null && isOnlyAStall(Math.max(report.delayNs, report.lastQueueNs));
+        return report != null && isOnlyAStall(Math.max(report.delayNs, report.lastQueueNs), MORE_THAN_A_MINORITY);
     }
 
-    /** A flood takes time to make a long queue, and by then more than one node has told of it. */
-    private boolean isOnlyAStall(long queueNs) {
-        int sharing = 0;
-        for (int node : lastQueued) {
-            sharing += delayNs(node, Priority.CLIENT) > RpcTimes.SHARED_QUEUE_NS ? 1 : 0;
+    /** A flood takes time to make a long queue, and by then so many nodes have told of one. */
+    private boolean isOnlyAStall(long queueNs, int nodes) {
+        if (queueNs <= RpcTimes.AVOIDABLE_QUEUE_NS) {
+            return false;
         }
-        return queueNs > RpcTimes.AVOIDABLE_QUEUE_NS && sharing < WIDESPREAD;
+        return lastQueued.size() < nodes
+                || lastQueued.stream()
+                        .skip(lastQueued.size() - nodes)
+                        .anyMatch(node -> delayNs(node, Priority.CLIENT) <= RpcTimes.SHARED_QUEUE_NS);
     }
 
     private @Nullable Report reportOf(int node, Priority priority) {

@@ -43,7 +43,7 @@ class HeadStartTest {
                 .flatMap(each -> outputOf("ps", "-L", "-o", "nice=,tid=,comm=", "-p", Long.toString(each.pid()))
                         .lines())
                 .map(line -> line.strip().split(" +", 3))
-                .filter(thread -> thread[0].startsWith("-") && thread[2].startsWith(name))
+                .filter(thread -> thread[0].equals("-10") && thread[2].startsWith(name))
                 .map(thread -> thread[1])
                 .toList();
     }

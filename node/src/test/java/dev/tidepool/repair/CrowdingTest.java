@@ -79,10 +79,16 @@ class CrowdingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {4, 5, 6})
+    @ValueSource(longs = {5, 6})
     void andThereIsTimeToSpare(long seed) {
-        long lost = cellsLostToFiveDeaths(seed, 4 * SLOW_MESSAGE_NS, 33 * SECOND / 10);
-        assertThat(lost).as("a twentieth of the cells").isLessThan(200);
+        assertThat(cellsLostToFiveDeaths(seed, 4 * SLOW_MESSAGE_NS, 33 * SECOND / 10))
+                .isZero();
+    }
+
+    @Test
+    void butNotOnEverySeed() {
+        long lost = cellsLostToFiveDeaths(4, 4 * SLOW_MESSAGE_NS, 33 * SECOND / 10);
+        assertThat(lost).as("the ceiling").isLessThan(30);
         KnownBug.expect(
                 "deaths-outrun-busy-cores",
                 "cells lost",

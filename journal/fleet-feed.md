@@ -106,7 +106,8 @@ Every record ended right, with no leak, no step back and no false `current`. It 
 
 ## Limits
 
-- A change is missed with no gap if all seven members lose their notes, and all cells of those nodes move elsewhere before the reader next asks. Seven removed nodes count as a gap for this reason.
+- **A deletion can be missed with no gap.** If all seven members lose their notes, and no living cell under the prefix needs those nodes, the search finds nothing amiss. The same holds for any change if the cell has moved away. Seven removed nodes count as a gap for this reason.
+  The simulator found it in one of 500 seeds, `callers` 5037, where the only volume was deleted and all nodes restarted. [A patch](../experiments/feed/deleted-cell-gap.patch) spares no seven nodes that are a quarter of the cluster, or half of it in one rack. It passes that seed and a new test, has had no sweep, and is not applied yet. Fewer nodes would keep the hole.
 - A reader whose notes were dropped hears of the gap only once it has read all that nodes still have. Checking at once would save it those reads.
 - A forced deletion of a cell that no node holds leaves no note.
 - A provisioner's credential has no feed, as a step needs the cluster key. Its token has. A bookmark shows a tenant how many notes each node has made.

@@ -110,8 +110,48 @@ That made 28,241 runs of 1,401 tests of `control`, `replica`, `node` and `protoc
 
 A second sweep of 20 minutes at 21c89e3f, on shifts from 201, made 34,574 runs of 1,429 tests. 1,006 tests reached 30 shifts, 1,201 ten, and 1,332 three. 39 failed on some seed.
 Nine were cases of `OverloadTest`, up from two, after the client's limiter was rewritten. So its limits are fitted to its own seeds. The supervisor's stories were in neither sweep.
+Both also left out seven classes that have parameters, which the tool passed over in silence. That is mended, but only two of those have run since, on 7 and 2 shifts.
 
 ## Steps of CI on starved cores
 
 Two runs of CI had each failed one step by chance. So we ran its steps on real processes two or three at once on four cores, often beside a build or a planted bug.
 At 5c307876, 82e9b338 and 21c89e3f, 55 runs of 54 steps all passed. One run of a step finds a failure of one in ten only a tenth of the time, so this rules out only those that starvation makes frequent.
+
+## The check after the fixes
+
+At 21c89e3f, after the limiter was rewritten, `single` and `ragged` passed on seed 312: no call of 3,995 went unanswered in the cuts. On seed 313 at 57ca4e53, which has the ferry's and the hedge's fixes too, both failed again. So one pass had shown little.
+
+| run | tries | faults | wrong answers | verdict |
+| --- | ---: | ---: | ---: | --- |
+| `disks`, with reboots in its mix | 8,466 | 26 | 0 | Passes, but again had one clone and no wipe |
+| `disks`, as it is now | 12,041 | 24 | 0 | Passes. Twice three disks were wiped at once, twice five were drained and wiped, and one was rolled back |
+| `overlapping`, beside a large benchmark on the same cores | 12,439 | 40 | 0 | **Fails.** Nothing was answered after the first minute, even with all faults over |
+| `overlapping`, on the same seed, with the cores to itself | 21,047 | 49 | 0 | Passes. 123 calls went unanswered on full cores |
+| `single` | 21,060 | 27 | 0 | **Fails.** Of 14,704 calls with a quorum in reach, one retry of a write got no answer in 3 s, beside one member that lost large datagrams |
+| `ragged` | 16,765 | 18 rounds | 0 | **Fails.** 2 of 4,137 calls ended as unknown after 10 s. Both were attaches, after members had restarted or rebooted, and both had taken effect by the next read. No promote of a live volume failed |
+
+In the collapse, a node sent about 1,000 datagrams a second and received 15. All of them pass through the rig's proxy, which has one thread, so we suspect that it was starved, and that the nodes' repeats kept it full. That was not proven, and the second run does not cancel the first.
+
+`flood`, `edges` and `pollers` were not run again, so the flood on 2,000 volumes has never run. Later changes to the limiter, the refill and repair's pace have had no record.
+
+## A reading of the changes
+
+The same model read the changes from 5c307876 to b44e68d3 for faults of safety: the refill and its slot closer, sums and bulk reads for lists, the ferry, and the gate's quick reads. It found none. It left out the feed, the gateway, the drivers, most of the limiter and the models.
+
+**The simulator's judge had gone blind,** and half of all seeds failed with "a state that nobody decided". We first blamed the refill's new method for batches, which it did miss. The main cause was that repair's driver takes its own steps with no message.
+The judge now credits the driver's vote for a swap only if its row holds it. A vote for any other value is taken on trust once somebody acts on it, as an anchor's is. All 92 planted bugs were caught afterwards, at 972fde09.
+
+No test file was deleted. These tests changed in what they demand:
+
+| change | tests a | verdict |
+| --- | --- | --- |
+| `CrowdingTest`: no cell lost to deaths 3.3 s apart became an expected failure, under a ceiling of 200 | promise | **Weaker.** Only seed 4 loses, one cell. The other two demand none again, and its ceiling is 30 |
+| `StarvationTest`: twice the calm wait, and a ceiling of 3 s, became expected failures | promise | **Weaker,** and not put back, since both fail. The first has a new ceiling of 170 ms. The second has none but the timeout. Both had failed on fresh seeds before |
+| `LossyLinkTest`: all three nodes of a rack are named became an expected failure | message | **Weaker.** Two must be named |
+| `HealthTest`: a new case's timing was replaced | promise | Both timings are kept now |
+| `CatalogLogTest`: a new case bounds the median write, and no longer the largest | mechanism | Weaker. The reason given is that a checkpoint can fall in the same millisecond |
+| `FerryTest`: a reader asks with 20 s, and not 10 | deleted mechanism | Sound. Repeats no longer prolong a request |
+| `OverloadTest`: the light load beside mending now has short cores | mechanism | Sound. Callers are held back only then |
+| `WavesTest`, `FeedTest`, `ReturningDiskSwapTest`: restaged | | They assert what they did. We did not check that they still fail without their fixes |
+| Cases of `OverloadTest`, `DeathsAtOnceTest` and `CrowdingTest` assert what was an expected failure | promise | Stricter |
+| `TriesTest`, `KeyedRequestsTest`, `DrainTest`: set-ups that hold on any seed | promise | The reader's own changes, so nobody else has judged them. The second now leaves the anchor running |

@@ -52,6 +52,7 @@ The reader filters by server, since it needs the later changes too, to say how m
 - Repair and refills hand a volume's first state to new members, which noted that as a creation. One node's death would have listed 5,000 creations. Only an install is noted now.
 - A cell is installed before the catalog names it. A creator that stalled in between, across a reader's first page and its list, made a volume that neither showed. A head start of 30 s only narrowed that, so a shard's members now note their votes for a claim.
 - Beside a dead rack, a list that reached back before the nodes' start called all of itself incomplete. It now checks the silent nodes by themselves too.
+- The simulator's seed 5037 deleted the only volume, and then restarted all nodes. The search found no cell that needed them, so the feed was current without the deletion. A search cannot see a deleted cell. So it no longer spares seven nodes or more that are a quarter of the cluster, or half of it if they are in one rack.
 - News waited 2 s for each node that had just died. A step that has news now ends once the other nodes have been quiet for 0.3 s.
 
 ## Measured
@@ -106,8 +107,7 @@ Every record ended right, with no leak, no step back and no false `current`. It 
 
 ## Limits
 
-- **A deletion can be missed with no gap.** If all seven members lose their notes, and no living cell under the prefix needs those nodes, the search finds nothing amiss. The same holds for any change if the cell has moved away. Seven removed nodes count as a gap for this reason.
-  The simulator found it in one of 500 seeds, `callers` 5037, where the only volume was deleted and all nodes restarted. [A patch](../experiments/feed/deleted-cell-gap.patch) spares no seven nodes that are a quarter of the cluster, or half of it in one rack. It passes that seed and a new test, has had no sweep, and is not applied yet. Fewer nodes would keep the hole.
+- A change is missed with no gap if all seven members lose their notes, they are under a quarter of the cluster, and by the time that the reader asks, the cell has been deleted or has moved away, and no other under its prefix needs those nodes. Seven removed nodes count as a gap for this reason.
 - A reader whose notes were dropped hears of the gap only once it has read all that nodes still have. Checking at once would save it those reads.
 - A forced deletion of a cell that no node holds leaves no note.
 - A provisioner's credential has no feed, as a step needs the cluster key. Its token has. A bookmark shows a tenant how many notes each node has made.

@@ -4,6 +4,7 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
@@ -18,12 +19,15 @@ import dev.tidepool.consensus.Vote;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
 import dev.tidepool.feed.FeedPage.Change;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.SimHost;
+import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -159,6 +163,23 @@ class FeedTest {
 
         members.forEach(pool::start);
         pool.clock.runFor(5 * SECOND);
+        reader.catchUp();
+        assertThat(reader.gaps).isOne();
+    }
+
+    @Test
+    void aLastVolumesDeletionThatAllNodesForgetIsAGap() {
+        var small = new Pool(1, 7, 2, 1, 1);
+        var reader = new Reader(small, "");
+        RosterView roster = small.at(small.id(0)).node().roster().view();
+        var caller = new Volumes(small.client, new ShardMap(roster, null));
+        small.<Outcome>await(done -> caller.submit("v0", Request.of(new Action.Delete(), 5 * SECOND), done));
+        small.clock.runFor(SECOND);
+        List<Integer> all = List.copyOf(small.running.keySet());
+        all.forEach(small::kill);
+        all.forEach(small::start);
+        small.clock.runFor(10 * SECOND);
+
         reader.catchUp();
         assertThat(reader.gaps).isOne();
     }

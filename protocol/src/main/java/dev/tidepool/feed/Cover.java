@@ -1,7 +1,10 @@
 package dev.tidepool.feed;
 
+import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inventory.Inventory;
+import dev.tidepool.topology.NodeInfo;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +33,20 @@ final class Cover {
         this.nodes = nodes;
         scheduler = inventory.rpc().scheduler();
         inventory.canDoWithout(nodes, prefix, doubtful::add, result -> {
-            holds = result;
+            holds = result && !mayHaveHeldAWholeCell(inventory.nodes(), nodes);
             endedNs = scheduler.nowNs();
             done.run();
         });
+    }
+
+    /** A deleted cell shows in no search. If these were all its members, only their own notes told of its end. */
+    private static boolean mayHaveHeldAWholeCell(List<NodeInfo> all, Set<Integer> missed) {
+        long racks = all.stream()
+                .filter(node -> missed.contains(node.id()))
+                .map(NodeInfo::site)
+                .distinct()
+                .count();
+        return missed.size() >= Seat.PER_CELL && missed.size() * (racks > 1 ? 4 : 2) >= all.size();
     }
 
     boolean holdsFor(Set<Integer> missed) {

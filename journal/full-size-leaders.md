@@ -83,3 +83,8 @@ We looked at 116 of the cells that waited. Each had lost three members or more, 
 
 **A wrong guess:** we took a quarter of the fleet to stand for the whole, since bands cap a node's partners. There a zone's promotes had a p99 of 325 ms, with as many nodes to a core.
 Here it was 2,988. This run had no earlier storm of a second rack to warm the nodes, a zone has 22 racks and not 6, and each verdict reaches four times as many nodes. We did not separate these causes.
+
+## After the first cures
+
+The limiter, the hedge, repair and the return have changed since, and each was measured on one machine or in the simulator. The question: do they hold at three nodes to a core, where nodes are small and cold?
+A quarter of the fleet answers that, with the workload of [its first run](quarter-fleet.md#the-first-runs). It cannot show a gap that only the whole fleet has.

@@ -88,3 +88,21 @@ Here it was 2,988. This run had no earlier storm of a second rack to warm the no
 
 The limiter, the hedge, repair and the return have changed since, and each was measured on one machine or in the simulator. The question: do they hold at three nodes to a core, where nodes are small and cold?
 A quarter of the fleet answers that, with the workload of [its first run](quarter-fleet.md#the-first-runs). It cannot show a gap that only the whole fleet has.
+
+A model measured one run of bf8b62a2. Every history passed, every promote, attach and check was answered, and no cell was lost. [The reports](../experiments/fleet/results/63-after-cures.txt) have every phase.
+**It shows no gain at this density, and several figures are worse.** One machine lost 65% of its cores to its host, where the first run's slowest lost 40%.
+
+| 693 nodes on 63 machines | the first run of leaders | this run |
+| --- | --- | --- |
+| Two racks' promotes, p99 in ms | 187 and 214 | **336 and 296** |
+| Of those that touched no slow machine | 122 | 245 and 113 |
+| Datagrams for a promote, and with its attach | 12, and 28 to 31 | **15 to 19**, and 33 to 35 |
+| A zone's promotes, p99 / longest | 325 / 605 | **624 / 1,170** |
+| Its returning checks, p99 | 1,113 | 185 |
+| Writes that fail 10 to 15 s after a zone's boot, and 15 to 20 | 4.4%, 0.2% | **15.9%, 7.2%** |
+| Cells with no dead member are whole, and all cells | 38 s, 73 s | about 50 s, 77 s |
+| Swaps for each dead seat | 2.0 | 1.2 |
+
+The datagrams do not depend much on the hosts, and the full fleet had 17 before these cures. So that rise came earlier, most likely when callers began to leave slow anchors: a stand-in needs two phases, and a fifth of the requests are callers' tries and pings.
+That change was only measured with one node a machine. We have not confirmed it as the cause, and it is the next thing to try at this density.
+The return was held up by its slowest machines: the median had asked all partners at 16 s, and the last tenth from 36 s on. We cannot tell from one run how much of that is the hosts'.

@@ -171,6 +171,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [senders](senders.md) | The load generator gets its share of the CPU, and compiles without guesses | Current |
 | [waves](waves.md) | The storm is measured in waves, and not evenly; what the generator, the compilers and the start cost | Current |
 | [benchmark-history](benchmark-history.md) | Earlier benchmark runs and other figures | Replaced by [the benchmark](../docs/benchmark.md) |
+| [benchmarks-to-0.9.0](benchmarks-to-0.9.0.md) | The figures of 0.7.0, 0.8.0 and the first leaders | Replaced by [the benchmark](../docs/benchmark.md) |
 | [speed](speed.md) | Compiler settings, warm-up and deferred work make a storm fast | Current, but its even storm is replaced by [waves](waves.md), and repair's hold during a storm by [cheap-repair](cheap-repair.md) |
 | [baseline](baseline.md) | The version that later ones are measured against | A record |
 | [fleet-waves](fleet-waves.md) | Waves, ZooKeeper and a power cut on 66 to 1,000 machines, under 0.5.0 | A record |

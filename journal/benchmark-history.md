@@ -564,7 +564,7 @@ Three things limit these comparisons:
 
 ### After the later fixes
 
-Had the fixes since `59c983cb` cost anything? It took turns with `a8bfdef3` on one machine, with the new seeds 52811, 52812 and 52813. The [manual](../docs/benchmark.md#failovers-in-waves) has the command. In these turns ZooKeeper's p99 was 478, 483 and 391 ms, and the floor's 40, 39 and 34.
+Had the fixes since `59c983cb` cost anything? It took turns with `a8bfdef3` on one machine, with the new seeds 52811, 52812 and 52813. The [manual](benchmarks-to-0.9.0.md#failovers-in-waves) has the command. In these turns ZooKeeper's p99 was 478, 483 and 391 ms, and the floor's 40, 39 and 34.
 
 | `waves`, ms | `59c983cb` | `a8bfdef3` |
 | --- | --- | --- |

@@ -63,7 +63,7 @@ Callers then [ferry](../docs/protocol.md#the-ferry) the members' messages. [The 
 
 | trigger | effect | test |
 | --- | --- | --- |
-| A zone loses power on a fleet of [498 small machines](../docs/benchmark.md#on-498-machines) | It had not healed five minutes later. Writes failed for over a minute, nodes of seven machines were [taken for dead at times](half-fleet-causes.md#the-zones-return), and 947 cells still counted as having no quorum. Most were waiting for a `vouch`. By estimate, about seven had four members on dead or wiped machines | None: seen only at that size. A simulated cluster of 540 nodes [healed in three minutes](zone-heals.md) |
+| A zone loses power on a fleet of [498 small machines](benchmarks-to-0.9.0.md#on-498-machines) | It had not healed five minutes later. Writes failed for over a minute, nodes of seven machines were [taken for dead at times](half-fleet-causes.md#the-zones-return), and 947 cells still counted as having no quorum. Most were waiting for a `vouch`. By estimate, about seven had four members on dead or wiped machines | None: seen only at that size. A simulated cluster of 540 nodes [healed in three minutes](zone-heals.md) |
 | The zone has slow links, full cores or very large nodes | Links that carry under about 700 datagrams a second for three nodes can [stay full](rejoining.md#with-the-fleets-number-of-peers), and writes then fail. On full cores, writes can fail for 25 s and cells [count as short of members](small-fleet.md#why-the-zones-return-failed) for 50 s. Nodes of 390,000 seats take 40 s to rejoin | Only benchmarks |
 | The cores are full, and one machine is twice as slow as the rest | Its nodes can stay suspect for over a minute, and repair can [keep it swamped](bugs/slow-machine-stays-swamped.md) for over ten. A cell that has a member there, and has lost another, can fail its requests meanwhile | `ZoneRebootTest` |
 | Nodes report queues while they mend or refill cells | A client with a light load limits itself to one round at a time, and refuses most of its writes as overloaded, with hints of up to half a second. Not holding it back cost cells in simulation | `OverloadTest` |
@@ -78,7 +78,7 @@ Callers then [ferry](../docs/protocol.md#the-ferry) the members' messages. [The 
 | An attach needs a member that has just joined or was wiped | It waits until four nodes know of that member | `RosterTest` asserts it |
 | One of a few machines starts with a clock that is days ahead | For a moment, [a good token can be refused](bugs/one-fast-node-refuses-good-token.md) as expired | `guards/one-fast-node-refuses-good-token` |
 | A rack returns after a full-size storm | The p99 of its checks can [reach 1.1 s](time-through-leaders.md#after-the-work-on-pauses-and-naps). They wait in a queue beside repair | None: `bench/run` |
-| One 32-core machine plays a zone's death or `stale-drain`, or a storm on 126 nodes | Some attaches, checks and reads [go unanswered](../docs/benchmark.md#its-other-cases) in their 10 s, and promotes take over 1 s | None: `bench/run` |
+| One 32-core machine plays a zone's death or `stale-drain`, or a storm on 126 nodes | Some attaches, checks and reads [go unanswered](benchmarks-to-0.9.0.md#its-other-cases) in their 10 s, and promotes take over 1 s | None: `bench/run` |
 | A member answers pings, but loses large datagrams | Each call that it leads [waits a second](promise-check-leaders.md#the-second-check), and three if the next member is alike | `testing/faults/record/all.sh`, in its run `single` |
 | The nodes have just found each other again, and three members die | [One read in 18,000 calls](promise-check-leaders.md) ended as `overloaded` after 3 s. The cause is not known | None: `testing/faults/record/all.sh` showed it once |
 
@@ -106,7 +106,7 @@ Callers then [ferry](../docs/protocol.md#the-ferry) the members' messages. [The 
 | --- | --- | --- |
 | A member is [full](../docs/capacity.md) | Its volumes cannot grow until its seats have moved, which begins after 30 s and never gives one machine a majority. A node that is too small gets seats back, and fills again. If another program fills the disk, the node stops voting | `FullNodesTest` |
 | Faults overlap for half an hour on full cores | 2% of the calls that reached a quorum were shed or timed out, and 0.1% of such promotes. Most bars, unbars and drains did not end in time | `OverloadTest` for the calls and promotes. The rest was [seen only on real processes](promise-check.md#on-full-cores) |
-| Zones, racks and links fail on a fleet of [498 small machines](../docs/benchmark.md#on-498-machines) | 0.15% of a dead zone's promotes were not granted, and 0.2% of the writes that could reach a majority in a cut did not commit. A fifth of the commands that fetched the roster at once failed, and each copies it from a seed. All three [point to full cores](half-fleet-causes.md) | None: seen only at that size |
+| Zones, racks and links fail on a fleet of [498 small machines](benchmarks-to-0.9.0.md#on-498-machines) | 0.15% of a dead zone's promotes were not granted, and 0.2% of the writes that could reach a majority in a cut did not commit. A fifth of the commands that fetched the roster at once failed, and each copies it from a seed. All three [point to full cores](half-fleet-causes.md) | None: seen only at that size |
 | During an upgrade, every quorum needs one very slow node while cells are renewed | Clients [wait for 2 to 10 s](bugs/slow-node-stays-swamped.md), and up to 6% of their calls go unanswered | `StarvationTest` |
 | A storm needs more than all cores can do, as when a zone dies with all callers on the nodes' 32 cores | Promotes wait for seconds, and [attaches and checks go unanswered](the-collapse.md#what-is-left) | None: `experiments/stress/storm.py size:60000` on four cores |
 | Datagrams are lost | A promote whose request or answer is lost [waits 40 ms or more](the-hedge.md#what-is-left). At 5% loss the p99 is about 130 ms, where 0.8.0 had 6 | `HedgeTest` has a ceiling |

@@ -36,7 +36,7 @@ Compiling on the nodes, code that is thrown away, second tries and two-phase rou
 
 | change | why | its gain |
 | --- | --- | --- |
-| A loop that has had no rest for 8 ms in a wave runs at nice -10 | It gets a core of its own | The longest that a busy loop waits for a core falls from 58 to 95 ms to about 40. The tail fell from 121 to 105 ms in one comparison, and from 107 to 102 in another |
+| A loop that has had no rest for 8 ms in a wave runs at nice -10 | It gets a core of its own | The longest that a busy loop waits for a core falls from between 58 and 95 ms to about 40. The tail fell from 121 to 105 ms in one comparison, and from 107 to 102 in another |
 | On full cores, turns and syncs are 8 ms apart, and not 3 | Each sync costs about 0.4 ms of CPU, and each turn a datagram to every partner | From 114 to 102 ms, and 5 to 30 µs a promote. A wave's p50 is no longer for it |
 | The gap between syncs no longer shrinks with the rate of packets | That limit is for the socket. The busiest nodes synced most often | With syncs 4 ms apart a promote took 249 µs, against 206 with 8 |
 | Repair sends no step at a crest, except for cells with no slack | The pacer held only new swaps | Over 20 µs a promote in the profile, where it no longer shows. Not timed alone |
@@ -44,7 +44,7 @@ Compiling on the nodes, code that is thrown away, second tries and two-phase rou
 | A round waits 40 ms at a crest before it asks a spare | A node of a fleet has too few rounds to learn how slow they are | Not measured. It is meant for the fleet |
 | The load generator's JVM compiles ten times sooner | It compiled the hedge in mid-wave | 8 to 11 µs a promote. **This gain is not the product's.** The peers' generator is warmed by 200,000 promotes |
 
-Together they took seed 92713 from 225 ms to 89 and 105, and seed 92712 from 182 to 122. Each is one full-size run with the trace on, and the machines differed. [The manual](../docs/benchmark.md#through-leaders) has fresh seeds.
+Together they took seed 92713 from 225 ms to 89 and 105, and seed 92712 from 182 to 122. Each is one full-size run with the trace on, and the machines differed. [The manual](../docs/benchmark.md#through-leaders) has three fresh seeds on a busier host, with 147 to 150.
 The higher priority needs root or `LimitNICE=-10`, which the systemd unit sets. These runs had root.
 
 ### How each was timed
@@ -91,3 +91,6 @@ This is seed 92713 after the changes, in the run with a p99 of 105.
 4. **The quick compiler.** An untried way to the optimizing one: profile in the interpreter (`Tier0ProfilingStartPercentage`, and tier 4's thresholds below tier 3's), so that code outside a short list is compiled only once. A restarted node would be slower at first.
 
 Runs of seed 92713 at two commits had one check or put of just over 4 s, which is the longest life of a lean round. It did not come back once such rounds were logged, so its cause is not known.
+
+**Not checked:** what these changes do to a dead zone. `zone-waves` had a p99 of 1,436 before them, and 1,703 and 3,927 after, on other machines and with other changes between. A run beside 5c307876 would tell.
+A lone promote had a p50 of 3.7 ms on a very busy host, with no earlier commit beside it.

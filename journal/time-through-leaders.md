@@ -1,6 +1,6 @@
 # Where the time of a storm goes, through leaders
 
-**The promotes' p99 is 123 to 235 ms, beside ZooKeeper's 358 to 393 and the floor's 31. That misses the target of a quarter of ZooKeeper's.** CPU holds the largest wave up, and no one part of it stands out.
+**The promotes' p99 is 123 to 235 ms, beside ZooKeeper's 358 to 393 and the floor's 31. That misses the target of a quarter of ZooKeeper's.** CPU holds the largest wave up, and no one part of it stands out. [A later page](slow-promotes.md) traces the slow promotes, and has newer figures.
 
 A model measured `waves` at full size with `TIDEPOOL_LEADERS=1`, on one machine with 32 AMD EPYC cores: 2,000,000 volumes, 36 nodes, and all callers in one process.
 The code was that of e6643ce4, less what others landed in its last ten minutes. It took turns with ZooKeeper and 0.8.0 on three new seeds. Every operation was answered, and every history verified.
@@ -51,7 +51,7 @@ No method had more than 2 by itself. We did not split a loop's sleep into naps a
 ## After the work on pauses and naps
 
 After [these changes](calm-waves.md), `waves` was played with all defaults and the seeds 91041 to 91043. They were played twice, on two machines and at commits a quarter of an hour apart.
-Every operation was answered, and the verifier found no wrong answer. The method is [the manual's](../docs/benchmark.md#through-leaders), and waits are in ms.
+Every operation was answered, and the verifier found no wrong answer. The method is [the manual's](benchmarks-to-0.9.0.md#through-leaders), and waits are in ms.
 
 | `waves` | at d20cdfcb | ZooKeeper beside it | at e008b9bd | ZooKeeper beside it |
 | --- | --- | --- | --- | --- |
@@ -94,7 +94,7 @@ Counters in earlier runs split a promote's wait. With naps of 3 ms and a p50 of 
 
 ## After the later changes to leaders
 
-This is the largest wave of the three runs at ae61eb14 in [the manual](../docs/benchmark.md#through-leaders), whose p99 was 0.61 to 0.67 of ZooKeeper's. The floor was not run, so there is no limit.
+This is the largest wave of the three runs at ae61eb14 in [the manual](benchmarks-to-0.9.0.md#through-leaders), whose p99 was 0.61 to 0.67 of ZooKeeper's. The floor was not run, so there is no limit.
 ZooKeeper's turns were played from 8be0a7ba.
 
 | seed | promotes | last due | 50% / 90% / last | tail | p50 / p99 | p99 before it is sent | the busiest loop: ran / waited for a core / in all | the 16th busiest | idle / stolen cores |

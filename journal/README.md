@@ -234,6 +234,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [where-the-time-goes](where-the-time-goes.md) | Each phase of a full-size storm on 0.7.0 and 0.8.0, beside its limit |
 | [calm-waves](calm-waves.md) | Taking the pauses and naps out of a wave |
 | [slow-promotes](slow-promotes.md) | Where the slow promotes of a wave wait, and what shortened that |
+| [rules-in-full](rules-in-full.md) | The rules of bars, revocations and request keys |
 | [promise-check-0.8.0](promise-check-0.8.0.md) | The promises of 0.8.0, on records of real processes under faults |
 | [safe-defaults-check](safe-defaults-check.md) | A model tried the trash, held connections and encrypted backups, and judged the tests that changed |
 | [tenants-and-leaders-check](tenants-and-leaders-check.md) | A model tried tenants' tokens and indexed lists, read the code of leaders and lives, and judged the tests that changed |

@@ -65,7 +65,7 @@ Clients and repair use one class for these rules, `Round`. It sends nothing and 
 | `DECIDED` | a quorum of votes in one ballot | applies the value, and answers its callers |
 | `FREE` | a quorum of promises with no vote | proposes its own operations |
 | `BOUND` | a quorum of promises with a vote | proposes that vote's value |
-| `BOUND_TO_VETOED` | a [vetoed](../docs/protocol.md#bars) value in every quorum of promises | gives slower members one more round, and then overrides the veto |
+| `BOUND_TO_VETOED` | a [vetoed](rules-in-full.md#bars) value in every quorum of promises | gives slower members one more round, and then overrides the veto |
 | `UNFINISHED` | a vote that may be decided, in reply to a read | asks the members to repeat that vote |
 | `OUTBID` | no quorum, and a higher promise | [stands back](../docs/protocol.md#rivals), and starts a new round |
 | `OVERTAKEN` | that the slot of its `Accept` is already decided | looks for its receipts, and starts a new round for the operations that have none |

@@ -72,7 +72,7 @@ Callers then [ferry](../docs/protocol.md#the-ferry) the members' messages. [The 
 
 | trigger | effect | test |
 | --- | --- | --- |
-| Every member in reach may have missed a bar or has a new seat, and too few nodes are in reach to [check for bars](../docs/protocol.md#bars) | An attach waits. Here and in the next row, a rebooted member's seat counts as new if its cell has since changed members | `MissedBarTest` |
+| Every member in reach may have missed a bar or has a new seat, and too few nodes are in reach to [check for bars](rules-in-full.md#bars) | An attach waits. Here and in the next row, a rebooted member's seat counts as new if its cell has since changed members | `MissedBarTest` |
 | Among equally few nodes, a call with a token names no existing volume, as in a list. Or its quorum needs a member with a new seat or a bar's notice | The call gets `no_majority`. Agents, Java clients and the command line are not affected | `SmallClusterTokenTest` |
 | A node is paused, and an image of its disk runs at its address while a server is barred. The original wakes, votes for that server's attach, and rejoins | The cell [needs a quorum without that node](lives.md#settling-a-bar), and without any that has fetched its vote in a rejoin. If none is left, `unbar` frees it | `CountingLivesTest` asserts it |
 | An attach needs a member that has just joined or was wiped | It waits until four nodes know of that member | `RosterTest` asserts it |

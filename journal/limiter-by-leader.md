@@ -93,7 +93,11 @@ The likely cause is that a burst of two seconds ends just as its clients take th
 Our first guess was that earlier reads had aged the line. That showed only behind a load well over the capacity: 37% of the checks were then refused, and 2.5% with the first cure.
 The margin is thin by design. To one client, 30 checks in 3 s look like a flood of 4 s, which the tests want refused.
 
-**Beyond the capacity, the answers a second still fall.** With 1.4 times the eighth's volumes and a new seed, on a machine whose load was near 200, 18,240 of 214,436 calls went unanswered. No promote did.
+**The second full-size run was far worse, and we do not know why.** At 0a2d3469 the same seed left 108,041 calls unanswered, of which 50,279 were attaches and 56,669 checks. Every promote was answered, with a p99 of 3.9 s, and the history verified.
+The host took 1.5 cores on average. The code had changed too: the lease was gone, so leaders keep questions that their callers have left; turns amid failovers served 18 other requests, for 20; and the hedge had become more patient in waves.
+The good runs of an eighth above are all from before those changes. So play 2b725d1e and 0a2d3469 in turns before anything else.
+
+**Beyond the capacity, the answers a second still fall.** With 1.4 times the eighth's volumes and a new seed, after those changes and on a machine whose load was near 200, 18,240 of 214,436 calls went unanswered. No promote did.
 Calls that ended fell from 35,000 in 3 s to 9,000. Attaches pass the limiter, so lanes grew past 1 s, and the two nodes that we watched refused over half of the questions.
 Reports of slow promotes (`history.slow` and `inspect.waits`) were then a tenth of their requests.
 

@@ -108,6 +108,7 @@ Every record ended right, with no leak, no step back and no false `current`. It 
 ## Limits
 
 - A change is missed with no gap if all seven members lose their notes, they are under a quarter of the cluster, and by the time that the reader asks, the cell has been deleted or has moved away, and no other under its prefix needs those nodes. Seven removed nodes count as a gap for this reason.
+  Sparing no seven nodes outside one rack would close it. But a fleet with seven dead nodes would then never be current, so the bookmark must first learn to retire a node whose past is covered.
 - A reader whose notes were dropped hears of the gap only once it has read all that nodes still have. Checking at once would save it those reads.
 - A forced deletion of a cell that no node holds leaves no note.
 - A provisioner's credential has no feed, as a step needs the cluster key. Its token has. A bookmark shows a tenant how many notes each node has made.

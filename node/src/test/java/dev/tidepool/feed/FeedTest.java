@@ -26,6 +26,7 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Bytes;
@@ -169,19 +170,32 @@ class FeedTest {
 
     @Test
     void aLastVolumesDeletionThatAllNodesForgetIsAGap() {
-        var small = new Pool(1, 7, 2, 1, 1);
+        assertThat(gapsAfterAForgottenDeletion(7)).isOne();
+    }
+
+    @Test
+    void soIsOneThatOnlyItsMembersForget() {
+        int gaps = gapsAfterAForgottenDeletion(60);
+        KnownBug.expect(
+                "feed-misses-deletion",
+                "gaps",
+                () -> assertThat(gaps).as("gaps").isOne());
+    }
+
+    private static int gapsAfterAForgottenDeletion(int nodes) {
+        var small = new Pool(1, nodes, 2, 1, 1);
+        List<Integer> all = small.members(0);
         var reader = new Reader(small, "");
         RosterView roster = small.at(small.id(0)).node().roster().view();
         var caller = new Volumes(small.client, new ShardMap(roster, null));
         small.<Outcome>await(done -> caller.submit("v0", Request.of(new Action.Delete(), 5 * SECOND), done));
         small.clock.runFor(SECOND);
-        List<Integer> all = List.copyOf(small.running.keySet());
         all.forEach(small::kill);
         all.forEach(small::start);
         small.clock.runFor(10 * SECOND);
 
         reader.catchUp();
-        assertThat(reader.gaps).isOne();
+        return reader.gaps;
     }
 
     @Test

@@ -52,7 +52,7 @@ The reader filters by server, since it needs the later changes too, to say how m
 - Repair and refills hand a volume's first state to new members, which noted that as a creation. One node's death would have listed 5,000 creations. Only an install is noted now.
 - A cell is installed before the catalog names it. A creator that stalled in between, across a reader's first page and its list, made a volume that neither showed. A head start of 30 s only narrowed that, so a shard's members now note their votes for a claim.
 - Beside a dead rack, a list that reached back before the nodes' start called all of itself incomplete. It now checks the silent nodes by themselves too.
-- The simulator's seed 5037 deleted the only volume, and then restarted all nodes. The search found no cell that needed them, so the feed was current without the deletion. A search cannot see a deleted cell. So it no longer spares seven nodes or more that are a quarter of the cluster, or half of it if they are in one rack.
+- The simulator's seed 5037 deleted the only volume, and then restarted all nodes. The search found no cell that needed them, so the feed was current without the deletion. A search cannot see a deleted cell. So it no longer spares nodes that [may have been a whole cell](#limits).
 - News waited 2 s for each node that had just died. A step that has news now ends once the other nodes have been quiet for 0.3 s.
 
 ## Measured
@@ -107,8 +107,8 @@ Every record ended right, with no leak, no step back and no false `current`. It 
 
 ## Limits
 
-- A change is missed with no gap if all seven members lose their notes, they are under a quarter of the cluster, and by the time that the reader asks, the cell has been deleted or has moved away, and no other under its prefix needs those nodes. Seven removed nodes count as a gap for this reason.
-  Sparing no seven nodes outside one rack would close it. But a fleet with seven dead nodes would then never be current, so the bookmark must first learn to retire a node whose past is covered.
+- A search cannot see a cell that was deleted or has moved away, so seven missed nodes are spared only if they are in one rack that is under half of the cluster. That rests on placement never giving such a rack a whole cell.
+  We first spared up to a quarter of the cluster, which missed a deletion whose seven members all restarted. The price of the strict rule is that a fleet with seven dead nodes in several racks is not current until they are removed. A bookmark that can retire a node whose past is covered would end that.
 - A reader whose notes were dropped hears of the gap only once it has read all that nodes still have. Checking at once would save it those reads.
 - A forced deletion of a cell that no node holds leaves no note.
 - A provisioner's credential has no feed, as a step needs the cluster key. Its token has. A bookmark shows a tenant how many notes each node has made.

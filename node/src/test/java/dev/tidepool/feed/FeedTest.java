@@ -26,7 +26,6 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Bytes;
@@ -175,11 +174,7 @@ class FeedTest {
 
     @Test
     void soIsOneThatOnlyItsMembersForget() {
-        int gaps = gapsAfterAForgottenDeletion(60);
-        KnownBug.expect(
-                "feed-misses-deletion",
-                "gaps",
-                () -> assertThat(gaps).as("gaps").isOne());
+        assertThat(gapsAfterAForgottenDeletion(60)).isOne();
     }
 
     private static int gapsAfterAForgottenDeletion(int nodes) {

@@ -46,7 +46,7 @@ final class Cover {
                 .map(NodeInfo::site)
                 .distinct()
                 .count();
-        return missed.size() >= Seat.PER_CELL && missed.size() * (racks > 1 ? 4 : 2) >= all.size();
+        return missed.size() >= Seat.PER_CELL && (racks > 1 || 2 * missed.size() >= all.size());
     }
 
     boolean holdsFor(Set<Integer> missed) {

@@ -93,9 +93,33 @@ The likely cause is that a burst of two seconds ends just as its clients take th
 Our first guess was that earlier reads had aged the line. That showed only behind a load well over the capacity: 37% of the checks were then refused, and 2.5% with the first cure.
 The margin is thin by design. To one client, 30 checks in 3 s look like a flood of 4 s, which the tests want refused.
 
-**The second full-size run was far worse, and we do not know why.** At 0a2d3469 the same seed left 108,041 calls unanswered, of which 50,279 were attaches and 56,669 checks. Every promote was answered, with a p99 of 3.9 s, and the history verified.
+**The second full-size run was far worse, and a busy host is enough to explain it.** At 0a2d3469 the same seed left 108,041 calls unanswered, of which 50,279 were attaches and 56,669 checks. Every promote was answered, with a p99 of 3.9 s, and the history verified.
 The host took 1.5 cores on average. The code had changed too: the lease was gone, so leaders keep questions that their callers have left; turns amid failovers served 18 other requests, for 20; and the hedge had become more patient in waves.
-The good runs of an eighth above are all from before those changes. So play 2b725d1e and 0a2d3469 in turns before anything else.
+The good runs of an eighth above are all from before those changes, so we suspected the lease. We played three variants on one virtual machine of 32 cores, in the order of the table.
+The third is 3a36561c with only the lease put back: 3038e275 reverted in `Hedge`, `Petition`, their call in `Conversation`, and replica's sources.
+
+```sh
+./tidepool workload zone-waves /tmp/w --full --trim --seed 7411 --warmup-ms 4000 && experiments/stress/timeline.py /tmp/w
+```
+
+| code | stolen CPU, s | unanswered | attaches | checks | others | promotes' p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2b725d1e | 3 | 1,161 | 0 | 1,161 | 0 | 1,206 |
+| 3a36561c | 15 | 255 | 0 | 255 | 0 | 1,910 |
+| 3a36561c with the lease | 58 | 64,809 | 25,652 | 38,816 | 341 | 4,745 |
+| 3a36561c with the lease | 57 | 90,609 | 12,940 | 77,310 | 359 | 3,263 |
+| 3a36561c | 22 | 23,934 | 2,958 | 20,923 | 53 | 3,090 |
+| 2b725d1e | 156 | 209,153 | 87,243 | 120,061 | 1,849 | 4,590 |
+
+Every run answered all 400,000 promotes, and its history verified. Stolen CPU is the steal time in `/proc/stat` over a whole run of 120 to 139 s, of which the storm is only a part.
+
+- **The collapse needs none of the later changes.** 2b725d1e left 1,161 calls unanswered, and 209,153 eleven minutes later, when the host took 1.2 cores on average.
+- **The lease does not prevent it.** Both runs with it collapsed, so it stays out.
+- **These runs do not rank the variants.** Each has two, and the host's load changed between them: both with the lease lost more CPU than both without. A smaller gain or loss from 3038e275, bc0722ea, 79259567 or d5a18abc could hide in that spread. None was played alone.
+- **The unanswered calls roughly follow the stolen CPU, which we did not control.** Two runs on another machine, both cut off before their totals, fit less well. bc0722ea lost 18 s and left at least 13,276 checks unanswered. 8c3b2815 lost 71 s, yet answered every attach that was due from 12 to 18 s.
+
+So this storm is at the edge of what 32 cores can do, and the fault is how steeply the answers fall past that edge. No run answered every call.
+To compare two commits, use cores that nobody shares, and take some away on purpose. One run of each says nothing.
 
 **Beyond the capacity, the answers a second still fall.** With 1.4 times the eighth's volumes and a new seed, after those changes and on a machine whose load was near 200, 18,240 of 214,436 calls went unanswered. No promote did.
 Calls that ended fell from 35,000 in 3 s to 9,000. Attaches pass the limiter, so lanes grew past 1 s, and the two nodes that we watched refused over half of the questions.
